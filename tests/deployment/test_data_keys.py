@@ -112,6 +112,31 @@ def test_backup_from_before_a_rotation_restores_readable_objects(cluster, tmp_pa
     assert cluster.read_listed_objects() > set(keys)
 
 
+def test_restored_backup_keeps_the_later_keys_that_the_archive_has(cluster, tmp_path):
+    keys = cluster.put_objects("before")
+    cluster.run_on_index("admin", "backup", tmp_path / "backup", flag="--join")
+    cluster.rotate_key()
+    cluster.rotate_key()
+    *older_ids, current_id = cluster.list_key_ids()
+    # This waits for the archive.
+    cluster.run_on_index("admin", "reclaim", flag="--join")
+    cluster.kill_nodes(*cluster.processes)
+    for name in cluster.INDEX_NAMES:
+        shutil.rmtree(tmp_path / name)
+    run_command("admin", "prepare-restore", "--secret-file", cluster.secret_file)
+    cluster.start_nodes(*cluster.INDEX_NAMES)
+    refusal = cluster.run_on_index("admin", "restore", tmp_path / "backup", expected_status=1)
+    assert "Data keys from after the backup are lost" in refusal
+    cluster.spawn_nodes(*cluster.STORAGE_NAMES)
+    for name in cluster.STORAGE_NAMES:
+        wait_until(lambda name=name: "waiting for a restore" in cluster.read_log(name))
+    cluster.run_on_index("admin", "restore", tmp_path / "backup", "--accept-data-loss")
+    wait_until(lambda: all(map(cluster.is_serving, cluster.STORAGE_NAMES)))
+    *restored_ids, restored_current_id = cluster.list_key_ids()
+    assert (set(restored_ids), restored_current_id) == (set(older_ids), current_id)
+    assert cluster.read_listed_objects() == set(keys)
+
+
 def recover_quorums(cluster, survivor_count):
     def can_recover():
         refusal = cluster.run_on_index("admin", "recover-quorum", expected_status=1)

@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep};
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_TERM_COUNT: usize = 64;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A [`ReportRollback`] applies for this long.
 const REPORT_LIFETIME: Duration = Duration::from_secs(10);
@@ -85,6 +86,8 @@ struct GroupState {
     verdict: Option<Verdict>,
     /// When `verdict` was set. Without one, when this node first knew a leader.
     changed_at: Option<Instant>,
+    /// The index of an early entry of each term that the replica has applied while it needed a check.
+    term_indexes: BTreeMap<u64, u64>,
 }
 
 impl GroupState {
@@ -143,6 +146,12 @@ impl RollbackGate {
         state.groups.get(&group_id).is_some_and(|group| group.verdict != Some(Verdict::Current))
     }
 
+    /// The index of an early entry of the first term after `term` that this process has recorded.
+    pub fn find_next_term_index(&self, group_id: RaftGroupId, term: u64) -> Option<u64> {
+        let state = self.state.lock();
+        state.groups.get(&group_id)?.term_indexes.range(term + 1..).next().map(|(_, index)| *index)
+    }
+
     /// Whether a storage node has recently shown that the controller was rolled back.
     pub fn is_reported(&self) -> bool {
         self.state.lock().is_reported()
@@ -159,7 +168,7 @@ impl RollbackGate {
         let mut state = self.state.lock();
         let group = state.groups.entry(group_id).or_default();
         if group.verdict != Some(verdict) {
-            *group = GroupState { verdict: Some(verdict), changed_at: Some(Instant::now()) };
+            (group.verdict, group.changed_at) = (Some(verdict), Some(Instant::now()));
             self.update_filter(group_id, &state);
         }
     }
@@ -192,6 +201,10 @@ impl RollbackGate {
                 && group.verdict != Some(Verdict::Current)
             {
                 group.changed_at = group.changed_at.or(replica.leader_id.map(|_| Instant::now()));
+                let (term, index) = self.consensus.change_log().get_latest_term(replica.group_id);
+                if group.term_indexes.len() < MAX_TERM_COUNT {
+                    group.term_indexes.entry(term).or_insert(index);
+                }
                 peer_ids.extend(replica.voters.iter().chain(&replica.leader_id));
             }
         }

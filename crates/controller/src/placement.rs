@@ -38,6 +38,8 @@ pub struct Planner<'a> {
     dead_nodes: BTreeSet<NodeId>,
     /// Nodes that have too little free space to take a snapshot.
     full_nodes: BTreeSet<NodeId>,
+    /// Nodes that answer some group's leader, although the map may show them as down.
+    responsive_nodes: BTreeSet<NodeId>,
     /// Replicas per node, once the moves in progress have finished.
     replica_counts: BTreeMap<NodeId, isize>,
     learner_counts: BTreeMap<NodeId, usize>,
@@ -85,6 +87,7 @@ impl<'a> Planner<'a> {
             reachable,
             dead_nodes,
             full_nodes: BTreeSet::new(),
+            responsive_nodes: BTreeSet::new(),
             replica_counts,
             learner_counts,
         }
@@ -92,6 +95,10 @@ impl<'a> Planner<'a> {
 
     pub fn with_full_nodes(self, full_nodes: BTreeSet<NodeId>) -> Self {
         Self { full_nodes, ..self }
+    }
+
+    pub fn with_responsive_nodes(self, responsive_nodes: BTreeSet<NodeId>) -> Self {
+        Self { responsive_nodes, ..self }
     }
 
     /// `groups` holds the groups that have a leader. Returns at most one step for each.
@@ -166,7 +173,12 @@ impl<'a> Planner<'a> {
         };
         match (learner, surplus) {
             (_, Some(_)) if members.iter().any(is_undecided) => None,
-            (Some(_), Some(surplus)) if cannot_return(surplus) => Some(Step::Remove(surplus)),
+            // A running voter could still be elected, by a replica that a rollback later makes forget it.
+            (Some(_), Some(surplus))
+                if cannot_return(surplus) && !self.responsive_nodes.contains(&surplus) =>
+            {
+                Some(Step::Remove(surplus))
+            }
             (Some(_), Some(surplus)) if !is_complete && !self.is_leaving(surplus) => None,
             _ => learner.map(Step::Promote).or(surplus.map(Step::Remove)),
         }

@@ -8,10 +8,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_archive::{Archive, ArchivedGroup};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
-use groupstore_controller::CONTROLLER_RAFT_GROUP_ID;
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap};
 use groupstore_rpc::Client;
 
 use crate::backup::{GroupManifest, ProgressCallback, write_pages};
+use crate::controller_rows::ControllerRows;
+use crate::quorum::list_storage_addresses;
 use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Manifest};
 
 /// One group's rows, as its last archived change left them.
@@ -57,6 +59,32 @@ pub(crate) async fn copy_opened_group(
     })
 }
 
+/// Finds the archive from the storage nodes of `map`, which may be outdated. Also returns the
+/// controller's archived rows, if `is_newer` holds for them.
+pub(crate) async fn read_archived_controller(
+    client: &Client,
+    map: &ClusterMap,
+    mirror_address: Option<&str>,
+    is_newer: impl Fn(&ArchivedGroup) -> bool,
+) -> Result<(Archive, Option<ControllerRows>), Error> {
+    let mut addresses = list_storage_addresses(map);
+    // The archived map can name further storage nodes, and those can hold a later archive.
+    loop {
+        let archive = Archive::discover(client, &addresses, mirror_address).await?;
+        let mut group = archive.open_group(CONTROLLER_RAFT_GROUP_ID).await?;
+        if !is_newer(&group) {
+            return Ok((archive, None));
+        }
+        let rows = ControllerRows::load(async || Ok(group.read_rows().await?)).await?;
+        let mut new_addresses = list_storage_addresses(&rows.query_map()?);
+        new_addresses.retain(|address| !addresses.contains(address));
+        if new_addresses.is_empty() {
+            return Ok((archive, Some(rows)));
+        }
+        addresses.extend(new_addresses);
+    }
+}
+
 pub struct ArchiveCopy {
     /// Its start time is when the latest change was archived.
     pub backup: Backup,
@@ -94,7 +122,7 @@ impl ArchiveCopy {
             restore_count: 0,
             groups: vec![controller.manifest],
         };
-        let mut backup = Backup { disk: disk.clone(), manifest };
+        let mut backup = Backup::new(disk.clone(), manifest);
         let map = backup.read_map().await?;
         let missing_node_names = archive.list_missing_nodes(&map)?;
 

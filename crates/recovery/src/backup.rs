@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_commit_log::{Disk, read_state_file, write_state_file};
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::recovery::{RaftGroupExport, Rows};
+use groupstore_controller::catalog::{DataKeyEntry, DataKeyPurpose};
 use groupstore_controller::protocol::{BackupRecord, Command, Query};
 use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ControllerClient};
 use groupstore_types::{DataKeyId, codec, compute_crc};
@@ -52,6 +53,8 @@ impl Manifest {
 pub struct Backup {
     pub(crate) disk: Arc<dyn Disk>,
     pub manifest: Manifest,
+    /// The data keys that a restore adds to the backup's own.
+    pub(crate) later_data_keys: Vec<(DataKeyEntry, DataKeyPurpose)>,
 }
 
 /// Receives the number of rows in each page that was processed.
@@ -62,6 +65,10 @@ fn format_file_name(group_id: RaftGroupId) -> String {
 }
 
 impl Backup {
+    pub(crate) fn new(disk: Arc<dyn Disk>, manifest: Manifest) -> Self {
+        Self { disk, manifest, later_data_keys: Vec::new() }
+    }
+
     /// Writes a backup of a running cluster to the empty `disk`.
     pub async fn create(
         controller: &ControllerClient,
@@ -81,7 +88,7 @@ impl Backup {
         let restore_count = client.secret().restore_count;
         let manifest = Manifest { cluster_id, started_unix_ms, restore_count, groups };
         write_state_file(&*disk, MANIFEST_FILE_NAME, &manifest).await?;
-        Ok(Self { disk, manifest })
+        Ok(Self::new(disk, manifest))
     }
 
     /// Tells the controller which data key this complete backup holds, for [`check_key_backed_up`].
@@ -93,7 +100,7 @@ impl Backup {
 
     pub async fn open(disk: Arc<dyn Disk>) -> Result<Self, Error> {
         let manifest = read_state_file(&*disk, MANIFEST_FILE_NAME).await?;
-        Ok(Self { disk, manifest: manifest.ok_or(Error::MissingManifest)? })
+        Ok(Self::new(disk, manifest.ok_or(Error::MissingManifest)?))
     }
 
     /// Reads every page and checks its CRC.

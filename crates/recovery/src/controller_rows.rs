@@ -58,20 +58,19 @@ impl ControllerRows {
         Ok(map.ok_or(Rejection::NotInitialized)?)
     }
 
-    /// `command` must be a [`Command::Recover`].
-    pub fn apply_recovery(
+    pub fn apply_command<T: DeserializeOwned>(
         &self,
         command: &Command,
         elapsed_ms: u64,
         unix_time_ms: u64,
-    ) -> Result<ClusterMap, Error> {
+    ) -> Result<T, Error> {
         let state_machine = select_state_machine(CONTROLLER_RAFT_GROUP_ID);
         let time = LogTime { elapsed_ms, previous_elapsed_ms: elapsed_ms, unix_time_ms };
         let mut transaction = Transaction::new(self.create_reader());
         let responses = state_machine.apply(&mut transaction, time, &[&codec::encode(command)])?;
-        let map = decode_response(&responses[0])?;
+        let response = decode_response(&responses[0])?;
         self.0.write(transaction.into_mutations().collect())?;
-        Ok(map)
+        Ok(response)
     }
 
     pub async fn import_rows(

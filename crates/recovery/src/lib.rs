@@ -70,6 +70,11 @@ pub enum Error {
          stop every node and run `groupstore admin restore`"
     )]
     RemovedSurvivor(String),
+    #[error(
+        "the controller has a majority, which waits for a node that is not in --index-nodes; run \
+         `groupstore admin declare-intact`, and then repeat this command"
+    )]
+    ControllerBlocked,
     #[error("every shard has a voter on --index-nodes")]
     NoLostShard,
     #[error(

@@ -39,6 +39,7 @@ impl LostShards {
         disk: Arc<dyn Disk>,
         report_progress: ProgressCallback<'_>,
     ) -> Result<Self, Error> {
+        survivors.check_controller_majority()?;
         let controller = &survivors.controller;
         let map = controller.fetch_map(compute_deadline()).await?;
         let listed_ids = BTreeSet::from_iter(survivors.nodes.iter().map(|(peer, _)| peer.node_id));

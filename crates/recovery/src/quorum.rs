@@ -9,8 +9,11 @@ use futures::future::try_join_all;
 use groupstore_archive::Archive;
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::{DeclareIntact, GetStatus, Peer, ReplicaStatus, WaitReason};
-use groupstore_controller::{BootstrapError, ClusterMap, ControllerClient, Role};
+use groupstore_controller::{
+    BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient, Role,
+};
 use groupstore_rpc::Client;
+use groupstore_types::NodeId;
 
 use crate::{Error, compute_deadline};
 
@@ -83,6 +86,26 @@ impl Survivors {
             })
             .map(|(peer, replica)| (peer, replica.group_id))
             .collect()
+    }
+
+    /// Fails if the controller has a majority that cannot elect a leader without an unlisted node.
+    pub fn check_controller_majority(&self) -> Result<(), Error> {
+        let replicas = self.list_replicas().map(|(_, replica)| replica);
+        let replicas =
+            Vec::from_iter(replicas.filter(|replica| replica.group_id == CONTROLLER_RAFT_GROUP_ID));
+        let is_listed =
+            |node_id: &NodeId| self.nodes.iter().any(|(peer, _)| peer.node_id == *node_id);
+        let is_blocked = |replica: &&ReplicaStatus| matches!(&replica.waiting_for, Some(WaitReason::PeerAnswers { node_ids }) if !node_ids.iter().all(is_listed));
+        let voter_count = replicas.iter().map(|replica| replica.voters.len()).max().unwrap_or(0);
+        let blocked_count = replicas.iter().copied().filter(is_blocked).count();
+        let needs_declaration = replicas.len() > voter_count / 2
+            && replicas.len() - blocked_count <= voter_count / 2
+            && replicas.iter().all(|replica| replica.leader_id.is_none())
+            && self
+                .list_lost_quorums()
+                .iter()
+                .all(|quorum| quorum.group_id != CONTROLLER_RAFT_GROUP_ID);
+        if needs_declaration { Err(Error::ControllerBlocked) } else { Ok(()) }
     }
 
     pub async fn declare_intact(&self) -> Result<(), Error> {

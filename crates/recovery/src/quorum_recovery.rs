@@ -20,7 +20,7 @@ use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, compute_range_
 use groupstore_rpc::Client;
 use groupstore_types::codec;
 
-use crate::archive::{GroupCopy, copy_opened_group};
+use crate::archive::{GroupCopy, copy_opened_group, read_archived_controller};
 use crate::backup::ProgressCallback;
 use crate::controller_rows::ControllerRows;
 use crate::quorum::list_storage_addresses;
@@ -143,24 +143,11 @@ impl QuorumRecovery {
         let rows = ControllerRows::load(async || Ok(export.read_rows().await?)).await?;
         let DirectoryRegistration { recovery_id, .. } = rows.run_query(RECOVERY_ID_QUERY)?;
         let range_number = compute_range_number(recovery_id);
-        let mut map = rows.query_map()?;
-        let mut addresses = list_storage_addresses(&map);
-        // The archived map can name storage nodes that the survivor lacks, and those a later archive.
-        loop {
-            let archive = Archive::discover(client, &addresses, mirror_address).await?;
-            let mut group = archive.open_group(quorum.group_id).await?;
-            if is_archive_newer(&group, quorum, range_number) {
-                map = ControllerRows::load(async || Ok(group.read_rows().await?))
-                    .await?
-                    .query_map()?;
-            }
-            let mut new_addresses = list_storage_addresses(&map);
-            new_addresses.retain(|address| !addresses.contains(address));
-            if new_addresses.is_empty() {
-                return Ok(Discovery { archive, map, range_number });
-            }
-            addresses.extend(new_addresses);
-        }
+        let map = rows.query_map()?;
+        let is_newer = |group: &ArchivedGroup| is_archive_newer(group, quorum, range_number);
+        let (archive, rows) =
+            read_archived_controller(client, &map, mirror_address, is_newer).await?;
+        Ok(Discovery { archive, map: rows.map_or(Ok(map), |rows| rows.query_map())?, range_number })
     }
 
     /// Makes the survivors of each of `quorums` its only voters. After an interruption, the groups
@@ -208,8 +195,8 @@ impl QuorumRecovery {
             return Ok(());
         };
         let rows = ControllerRows::read_pages(&*self.disk, &copy.manifest).await?;
-        let map =
-            rows.apply_recovery(&RECOVER_COMMAND, copy.manifest.elapsed_ms, copy.archived_unix_ms)?;
+        let map: ClusterMap =
+            rows.apply_command(&RECOVER_COMMAND, copy.manifest.elapsed_ms, copy.archived_unix_ms)?;
         // Such a node exits once the controller answers, and the group would lose its quorum again.
         if let Some(peer) = voters.iter().find(|peer| !map.nodes.contains_key(&peer.node_id)) {
             return Err(Error::RemovedSurvivor(peer.address.clone()));

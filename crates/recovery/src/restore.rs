@@ -9,13 +9,16 @@ use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::RaftGroupImport;
-use groupstore_controller::catalog::{self, AccessKey, Bucket, BucketSummary, DataKeyEntry};
+use groupstore_controller::catalog::{
+    self, AccessKey, Bucket, BucketSummary, DataKeyEntry, DataKeyPurpose,
+};
 use groupstore_controller::protocol::{Command, Query};
 use groupstore_controller::{
     BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, IDS_PER_RESTORE,
 };
 use groupstore_rpc::{Client, ClusterSecret};
 
+use crate::archive::read_archived_controller;
 use crate::backup::{GroupManifest, ProgressCallback, read_page};
 use crate::controller_rows::ControllerRows;
 use crate::id_ranges::find_next_range;
@@ -89,6 +92,34 @@ impl Backup {
         controller_rows.import_rows(import, self.manifest.groups[0].elapsed_ms).await
     }
 
+    /// Makes a restore keep the data keys that only the archive has, and the archive's current one
+    /// current if it is among them. Returns their number. With `mirror_address`, reads the mirror of
+    /// that index node.
+    pub async fn add_archived_data_keys(
+        &mut self,
+        client: &Client,
+        mirror_address: Option<&str>,
+    ) -> Result<usize, Error> {
+        let map = self.read_map().await?;
+        let (archive, rows) =
+            read_archived_controller(client, &map, mirror_address, |_| true).await?;
+        let rows = rows.expect("every archive counts as newer");
+        let own_entries = self.read_catalog().await?.data_keys;
+        let entries: Vec<DataKeyEntry> =
+            rows.run_query(Query::Catalog(catalog::Query::ListDataKeys))?;
+        let current_id = entries.last().map(|entry| entry.key.id);
+        let is_later =
+            |entry: &DataKeyEntry| own_entries.iter().all(|own| own.key.id != entry.key.id);
+        let add_purpose = |entry: DataKeyEntry| match Some(entry.key.id) == current_id {
+            true => (entry, DataKeyPurpose::Rotation),
+            false => (entry, DataKeyPurpose::Recovery),
+        };
+        self.later_data_keys = entries.into_iter().filter(is_later).map(add_purpose).collect();
+        // The keys of an archive that may be incomplete are kept too.
+        archive.list_missing_nodes(&rows.query_map()?)?;
+        Ok(self.later_data_keys.len())
+    }
+
     pub(crate) async fn read_map(&self) -> Result<ClusterMap, Error> {
         self.load_controller_rows().await?.query_map()
     }
@@ -124,7 +155,14 @@ impl Backup {
         let node_count = peers.len();
         let command = Command::Recover { id_floor, index_nodes: Some(peers) };
         let elapsed_ms = self.manifest.groups[0].elapsed_ms;
-        let map = rows.apply_recovery(&command, elapsed_ms, self.manifest.started_unix_ms)?;
+        for (entry, purpose) in &self.later_data_keys {
+            let addition =
+                catalog::Command::AddDataKey { key: entry.key.clone(), purpose: *purpose };
+            let _: Vec<DataKeyEntry> =
+                rows.apply_command(&Command::Catalog(addition), elapsed_ms, entry.added_unix_ms)?;
+        }
+        let map: ClusterMap =
+            rows.apply_command(&command, elapsed_ms, self.manifest.started_unix_ms)?;
         let replica_count = map.settings.index_replica_count.into();
         if node_count < replica_count {
             return Err(BootstrapError::TooFewNodes { replica_count, node_count }.into());

@@ -2,9 +2,12 @@
 
 The stopped cluster's index directories are copied, and later put back. The storage nodes then start
 last, while a client deletes other keys. --control starts them first.
+--new-leaders then pauses one index node after another. --no-stop copies paused nodes instead.
 """
 
+import signal
 import subprocess
+import sys
 import time
 
 from known_support import count_read_results, create_bodies, create_bucket, delete_objects
@@ -18,11 +21,18 @@ def find_violation():
         put_objects(client, "photos", create_bodies("earlier", 20))
         time.sleep(3)
         names = list(cluster.processes)
-        cluster.stop_nodes(*cluster.index_names)
+        is_paused = "--no-stop" in sys.argv
+        if is_paused:
+            cluster.signal_nodes(signal.SIGSTOP, *cluster.index_names)
+        else:
+            cluster.stop_nodes(*cluster.index_names)
         for name in cluster.index_names:
             path = cluster.directory / name
             subprocess.run(["cp", "-a", path, f"{path}.copy"], check=True)
-        cluster.start_nodes(*cluster.index_names)
+        if is_paused:
+            cluster.signal_nodes(signal.SIGCONT, *cluster.index_names)
+        else:
+            cluster.start_nodes(*cluster.index_names)
         bodies = create_bodies("later", 20)
         put_objects(client, "photos", bodies)
         time.sleep(4)
@@ -36,6 +46,11 @@ def find_violation():
             cluster.start_nodes(*cluster.storage_names)
             time.sleep(5)
         delete_objects(client, [f"other-{number}" for number in range(300)])
+        for name in cluster.index_names if "--new-leaders" in sys.argv else []:
+            cluster.signal_nodes(signal.SIGSTOP, name)
+            time.sleep(3)
+            cluster.signal_nodes(signal.SIGCONT, name)
+            time.sleep(1)
         if not IS_CONTROL:
             time.sleep(12)
             cluster.start_nodes(*cluster.storage_names)

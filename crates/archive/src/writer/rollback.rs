@@ -118,7 +118,10 @@ impl Writer {
         // A leader archives no change of a later term, so `term_index` follows all of an earlier one's.
         has_later_file
             || last_change.is_some_and(|(file_term, index)| {
-                index > applied_index || (file_term < term && index >= term_index)
+                let gate = &self.resources.rollback_gate;
+                let next_index = gate.find_next_term_index(self.group_id, file_term);
+                let next_index = next_index.or((file_term < term).then_some(term_index));
+                index > applied_index || next_index.is_some_and(|next_index| index >= next_index)
             })
     }
 }

@@ -106,8 +106,11 @@ impl ControllerService {
         };
         let reachable = statuses.iter().map(|status| status.node_id).collect();
         let full_nodes = statuses.iter().filter(|status| status.is_disk_full);
+        let followers = leaders.values().flat_map(|leader| &leader.followers);
+        let responsive_ids = followers.filter(|x| x.is_responsive).map(|follower| follower.node_id);
         let steps = Planner::new(&map, reachable, map.list_down_nodes().filter(is_dead).collect())
             .with_full_nodes(full_nodes.map(|status| status.node_id).collect())
+            .with_responsive_nodes(responsive_ids.collect())
             .plan_steps(&groups);
         // A former replica would catch up as the learner, and could be promoted once it is destroyed.
         let has_former_replica = |group_id: RaftGroupId, step: Step| {

@@ -153,3 +153,16 @@ fn replaced_node_and_its_successor_at_one_address_are_one_witness() {
     assert!(map.groups[1].contains(&NodeId(3)));
     assert_eq!(Vec::from_iter(map.list_witnesses()), ["n1:1", "n2:1", "n3:1"]);
 }
+
+#[test]
+fn superseded_voter_that_still_answers_its_leader_is_removed_after_the_promotion() {
+    let mut map = create_map(3, (1..=3).map(|id| describe_node(id, None)));
+    map.nodes.get_mut(&NodeId(3)).unwrap().is_up = false;
+    map.nodes.insert(NodeId(4), describe_node(3, None).1.into());
+    let members =
+        RaftGroupMembers { voters: [1, 2, 3].map(NodeId).into(), learners: vec![NodeId(4)] };
+    let steps = Planner::new(&map, [1, 2, 4].map(NodeId).into(), [NodeId(3)].into())
+        .with_responsive_nodes([2, 3, 4].map(NodeId).into())
+        .plan_steps(&[(RaftGroupId(0), members)].into());
+    assert_eq!(steps[&RaftGroupId(0)], Step::Promote(NodeId(4)));
+}

@@ -143,8 +143,13 @@ fn cut_power_during_collections(
     is_unfinished: impl Fn(&Cluster, &[Body]) -> bool,
 ) {
     let mut interrupted_count = 0;
-    let delays_ms = (200..800).step_by(10);
-    for delay_ms in delays_ms.clone() {
+    let mut round_count = 0;
+    for delay_ms in (200..1500).step_by(10) {
+        // A collection waits for the archive's next flush, so it can end after 800 ms.
+        if delay_ms >= 800 && interrupted_count < round_count {
+            break;
+        }
+        round_count += 1;
         let cluster = Cluster::start_replicated(delay_ms, 3);
         let (live, deleted) = cluster.keep_every_nth(&cluster.put_objects(count, length), step);
         start_collection(&cluster);
@@ -162,7 +167,7 @@ fn cut_power_during_collections(
         cluster.assert_intact(&live);
     }
     assert!(
-        (1..delays_ms.count()).contains(&interrupted_count),
+        (1..round_count).contains(&interrupted_count),
         "the delays did not span a collection: interrupted_count={interrupted_count}"
     );
 }

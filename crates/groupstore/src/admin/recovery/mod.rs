@@ -328,7 +328,21 @@ impl RecoveryOptions {
 
     async fn restore_backup(self, directory: &Path) -> anyhow::Result<()> {
         let client = self.secret.create_client()?;
-        let backup = open_verified_backup(directory).await?;
+        let mut backup = open_verified_backup(directory).await?;
+        let result = match backup.add_archived_data_keys(&client, None).await {
+            Err(error) => {
+                let mirror_address = self.select_mirror_address(true);
+                backup.add_archived_data_keys(&client, mirror_address).await.or(Err(error))
+            }
+            result => result,
+        };
+        match result {
+            Ok(count) => println!("The archive has {count} later data keys, which are kept."),
+            Err(error) => println!(
+                "Data keys from after the backup are lost, and its own is current again, because the \
+                 archive cannot be read: {error}. Start the storage nodes first if you can."
+            ),
+        }
         self.import_backup(&client, &backup, RESTORE_WARNING).await
     }
 
@@ -436,11 +450,13 @@ impl RecoveryOptions {
         directory: &Path,
     ) -> anyhow::Result<()> {
         let disk = Arc::new(LocalDisk::open(directory)?);
-        let mut recovery = QuorumRecovery::new(self.fetch_survivors().await?, disk);
+        let survivors = self.fetch_survivors().await?;
         ensure!(
-            !recovery.quorums.is_empty(),
+            !survivors.list_lost_quorums().is_empty(),
             "nothing was changed: every group on --index-nodes has a leader or a majority there"
         );
+        survivors.check_controller_majority().context("nothing was changed")?;
+        let mut recovery = QuorumRecovery::new(survivors, disk);
         for quorum in &recovery.quorums {
             let name = quorum.group_id.describe();
             let survivor_count = quorum.surviving_voters.len();
