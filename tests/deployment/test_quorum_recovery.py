@@ -1,7 +1,9 @@
 """`recover-quorum` takes each group from its newest source: a survivor, or the archive."""
 
 import json
+import os
 import re
+import signal
 
 import pytest
 from archived_cluster import BUCKET, ArchivedCluster, read_bodies
@@ -190,3 +192,23 @@ def test_release_removes_the_objects_of_a_lost_bucket_only_if_the_operator_accep
     assert f"Removed {chunk_count} " in cluster.run_admin(
         "release-reclamation", "--accept-data-loss"
     )
+
+
+def test_recovery_just_after_the_loss_includes_the_groups_that_still_know_a_leader(cluster):
+    cluster.wait_for_archive()
+    for name in LOST_NAMES:
+        cluster.processes.pop(name).send_signal(signal.SIGSTOP)
+    assert "Recovered 5 groups" in cluster.run_recovery()
+
+
+def test_restore_succeeds_although_it_cannot_rewrite_the_secret_file(cluster):
+    bodies = cluster.put_objects("earlier")
+    cluster.wait_for_archive()
+    cluster.destroy_index()
+    # Not even root can replace this path.
+    with cluster.secret_file.open() as file:
+        path, cluster.secret_file = cluster.secret_file, f"/proc/{os.getpid()}/fd/{file.fileno()}"
+        assert "list-lost-writes" in cluster.run_restore("--accept-data-loss")
+    cluster.secret_file = path
+    cluster.start_nodes("gateway-0")
+    assert read_bodies(cluster.client) == bodies

@@ -4,6 +4,7 @@
 //! counted as lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use groupstore_archive::Archive;
@@ -14,8 +15,13 @@ use groupstore_controller::{
 };
 use groupstore_rpc::Client;
 use groupstore_types::NodeId;
+use tokio::time::{Instant, sleep};
 
 use crate::{Error, compute_deadline};
+
+/// Several election timeouts.
+const LEADER_LOSS_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn list_storage_addresses(map: &ClusterMap) -> Vec<String> {
     map.list_nodes(Role::Storage).map(|(_, node)| node.address.clone()).collect()
@@ -46,6 +52,7 @@ pub struct LostQuorum {
     pub(crate) source: Peer,
     /// The term and the index of that log's last entry.
     pub(crate) last_entry: (u64, u64),
+    pub(crate) commit_index: u64,
 }
 
 impl LostQuorum {
@@ -70,6 +77,21 @@ impl Survivors {
             return Err(BootstrapError::DuplicateNode.into());
         }
         Ok(Self { controller: ControllerClient::new(client.clone(), addresses), nodes })
+    }
+
+    /// Like [`Self::fetch`], but gives the replicas the time to notice that their leader is lost.
+    pub async fn fetch_after_elections(
+        client: &Client,
+        addresses: &[String],
+    ) -> Result<Self, Error> {
+        let deadline = Instant::now() + LEADER_LOSS_TIMEOUT;
+        loop {
+            let survivors = Self::fetch(client, addresses).await?;
+            if survivors.list_minorities(true).is_empty() || Instant::now() >= deadline {
+                return Ok(survivors);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     fn list_replicas(&self) -> impl Iterator<Item = (&Peer, &ReplicaStatus)> {
@@ -118,12 +140,18 @@ impl Survivors {
 
     /// Ordered by group ID, so the controller comes first.
     pub fn list_lost_quorums(&self) -> Vec<LostQuorum> {
+        self.list_minorities(false)
+    }
+
+    /// Lists the groups of which only a minority survives, with a known leader or without one.
+    fn list_minorities(&self, has_leader: bool) -> Vec<LostQuorum> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (peer, replica) in self.list_replicas() {
             groups.entry(replica.group_id).or_default().push((peer, replica));
         }
-        groups
-            .retain(|_, replicas| replicas.iter().all(|(_, replica)| replica.leader_id.is_none()));
+        groups.retain(|_, replicas| {
+            replicas.iter().any(|(_, replica)| replica.leader_id.is_some()) == has_leader
+        });
         let assess_group = |(group_id, replicas): (_, Vec<(&Peer, &ReplicaStatus)>)| {
             let voters =
                 &replicas.iter().max_by_key(|(_, replica)| replica.membership_index)?.1.voters;
@@ -140,6 +168,7 @@ impl Survivors {
                 surviving_voters,
                 source: (*source).clone(),
                 last_entry: get_last_entry(replica),
+                commit_index: replica.commit_index,
             })
         };
         groups.into_iter().filter_map(assess_group).collect()

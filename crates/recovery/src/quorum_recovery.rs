@@ -14,7 +14,9 @@ use futures::{StreamExt, stream};
 use groupstore_archive::{Archive, ArchivedGroup};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
-use groupstore_consensus::recovery::{RaftGroupExport, RaftGroupImport, force_membership};
+use groupstore_consensus::recovery::{
+    RaftGroupExport, RaftGroupImport, TERM_MARGIN, force_membership,
+};
 use groupstore_controller::protocol::{Command, DirectoryRegistration, Query};
 use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, compute_range_number};
 use groupstore_rpc::Client;
@@ -56,10 +58,14 @@ struct Discovery {
 /// A restore starts every log anew, and selects a higher range of IDs. Until a group's next snapshot,
 /// its archive is from a lower range than the survivors' `range_number`, and is older at any index.
 fn is_archive_newer(group: &ArchivedGroup, quorum: &LostQuorum, range_number: u64) -> bool {
-    let archived_entry = (group.get_term(), group.get_last_index());
-    let archived =
-        (compute_range_number(group.get_recovery_id()), group.is_rolled_back(), archived_entry);
-    archived > (range_number, false, quorum.last_entry)
+    let (last_term, _) = quorum.last_entry;
+    // The archive's term is its writer's, who may have archived only a part of the earlier terms.
+    // Within one history, the survivor has every entry up to its commit index.
+    let is_contained = group.get_last_index() <= quorum.commit_index
+        && group.get_term() < last_term + TERM_MARGIN / 2;
+    let is_ahead = (group.get_term(), group.get_last_index()) > quorum.last_entry && !is_contained;
+    (compute_range_number(group.get_recovery_id()), is_ahead || group.is_rolled_back())
+        > (range_number, false)
 }
 
 impl QuorumRecovery {

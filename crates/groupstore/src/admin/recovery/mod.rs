@@ -323,7 +323,8 @@ impl RecoveryOptions {
     }
 
     async fn fetch_survivors(&self) -> anyhow::Result<Survivors> {
-        Ok(Survivors::fetch(&self.secret.create_client()?, &self.index_nodes).await?)
+        Ok(Survivors::fetch_after_elections(&self.secret.create_client()?, &self.index_nodes)
+            .await?)
     }
 
     async fn restore_backup(self, directory: &Path) -> anyhow::Result<()> {
@@ -440,7 +441,14 @@ impl RecoveryOptions {
         println!("Restored. Start the remaining storage nodes, and the gateways.\n{HOLD_NOTICE}");
         let mut secret = client.secret().clone();
         secret.is_restore_pending = false;
-        write_secret_file(&self.secret.secret_file, &secret)
+        // An exit status of 1 would tell the operator to repeat the restore.
+        if let Err(error) = write_secret_file(&self.secret.secret_file, &secret) {
+            eprintln!(
+                "The restore is complete, but the secret file still permits another: {error:#}. Run \
+                 `groupstore admin prepare-restore` before the next one."
+            );
+        }
+        Ok(())
     }
 
     /// Without `source`, ignores the archive.
