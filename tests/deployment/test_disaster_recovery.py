@@ -189,6 +189,8 @@ def test_damaged_or_incomplete_backup_is_refused(cluster, tmp_path):
 
 def test_one_surviving_index_node_recovers_every_group(cluster):
     assert "has a leader" in get_refusal(cluster, "recover-quorum", "--accept-data-loss")
+    # This waits for each group's first archive, with which the recovery compares the survivor.
+    cluster.run_on_index("admin", "reclaim", flag="--join")
     # With index-1 down, later acknowledgements show that index-0 has each shard's whole log.
     cluster.kill_nodes("index-1")
     cluster.client.create_bucket(Bucket="latest")
