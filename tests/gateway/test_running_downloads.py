@@ -188,3 +188,18 @@ def test_download_outlasts_the_grace_on_a_gateway_that_shuts_down(tmp_path):
         assert nodes[stopping["name"]]["state"] == "stopping"
         assert nodes[other["name"]]["stop_risk"] == "no gateway would remain"
         wait_until(lambda: len(cluster.get_status()["nodes"]) == len(nodes) - 1, 30)
+
+
+def test_downloads_beyond_the_memory_start_while_commits_are_slow(tmp_path):
+    bodies = dict.fromkeys(map(str, range(16)), VIDEO[:3_000_000])
+    with (
+        LocalCluster(tmp_path, *SMALL_GATEWAY, "--shards=1", "--sync-latency-ms=1") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        client = store_objects(cluster, bodies)
+        for node in cluster.list_nodes("index"):
+            arguments = f"--node={node['rpc_address']}", "550"
+            cluster.run_admin("set-sync-latency", *arguments).check_returncode()
+        responses = [receive_response(send_get(stack, client, key)) for key in bodies]
+        assert [response.status for response in responses] == [200] * len(bodies)
+        assert all(response.read() == bodies["0"] for response in responses)

@@ -75,12 +75,15 @@ impl ObjectStore {
         };
         let memory_deadline = context.get_partial_deadline(ADMISSION_TIMEOUT);
         let mut registration = None;
+        let mut pending_registration = None;
         if !planner.is_finished() {
             let DownloadRequest { object, value, .. } = &request;
-            registration =
-                Box::pin(self.register_download(object, &value.content, memory_deadline)).await;
-            if registration.is_none() {
-                planner.extend_to_end(self, &mut planned, memory_deadline).await?;
+            let mut register = Box::pin(self.register_download(object, &value.content, deadline));
+            match timeout_at(memory_deadline, &mut register).await {
+                Ok(None) => planner.extend_to_end(self, &mut planned, memory_deadline).await?,
+                Ok(result) => registration = result,
+                // Slow clients that held whole chunks would exhaust the memory while commits are slow.
+                Err(_) => pending_registration = Some(register),
             }
         }
         let read_memory = timeout_at(memory_deadline, self.reserve_read_memory(&planned)).await;
@@ -91,6 +94,9 @@ impl ObjectStore {
         let read_limit = if is_read_delayed(start) { 1 } else { MAX_IN_FLIGHT_COUNT };
         if let Some(check) = &mut etag_check {
             Box::pin(check.check_window(self, planned.window, &data)).await?;
+        }
+        if let Some(register) = pending_registration {
+            registration = Some(register.await.ok_or(RefusalReason::OutOfMemory)?);
         }
         let first = stream::once(ready(Ok(data.bytes)));
         if planner.is_finished() {

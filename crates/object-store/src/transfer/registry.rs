@@ -113,9 +113,9 @@ impl ObjectStore {
             let shard_id = self.index().find_shard(object);
             let command = Command::ProtectChunk { object: object.clone(), blob_id };
             let outcome = self.index().run_command(shard_id, &command, deadline).await;
-            let outcome = outcome.inspect_err(|error| {
-                warn_rate_limited!(%error, "a download must hold its whole chunk in memory")
-            });
+            let outcome = outcome.inspect_err(
+                |error| warn_rate_limited!(%error, "cannot give a chunk the download grace"),
+            );
             outcome.ok()?.ok()?;
             self.download_registry.0.lock().get_mut(&blob_id)?.is_protected = true;
         }
