@@ -9,7 +9,7 @@ Nothing in the request tells the two apart.
 
 **Fix.** At most once wins. A first attempt with the ID and content of a recorded write is a duplicate, whatever its signature. It gets the original
 success while that effect holds, and otherwise `409 OperationAborted`. It also gets the 409 if it was signed over 30 minutes after the recorded one, so that no
-process takes an old modification time for a new one. After a recorded failure it is still applied, and a CreateMultipartUpload still gets an upload of its own,
+process takes an old modification time for a new one. A recorded failure counts too. A CreateMultipartUpload still gets an upload of its own,
 because otherwise no forked process could write a key in parts a second time.
 
 **Cost.** A forked process whose write equals an earlier process's in ID, key and content now gets the 409, where it was applied if their signatures differed.

@@ -136,6 +136,19 @@ def test_first_attempt_with_a_new_signature_is_not_applied_again(
 
 
 @pytest.mark.parametrize("user_agent", [CPP_USER_AGENT, RUST_USER_AGENT])
+def test_rejected_request_with_a_new_signature_is_not_applied(
+    send_attempt, writer, bucket, target, user_agent
+):
+    writer.put_object(**target, Body=b"initial")
+    with expect_error("PreconditionFailed"):
+        send_attempt("put_object", user_agent, IfNoneMatch="*")
+    writer.delete_object(**target)
+    with expect_error("OperationAborted"):
+        send_attempt("put_object", user_agent, 1, 1, IfNoneMatch="*")
+    assert list_keys(writer, bucket) == []
+
+
+@pytest.mark.parametrize("user_agent", [CPP_USER_AGENT, RUST_USER_AGENT])
 def test_forked_processes_write_different_bodies_and_get_their_own_uploads(
     send_attempt, writer, bucket, user_agent
 ):

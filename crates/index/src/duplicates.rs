@@ -79,8 +79,8 @@ impl RequestRow {
         }
     }
 
-    /// The outcome of the first attempt `request` if it may be this recorded write, which a proxy has
-    /// signed again. `None` if it can be applied without writing anything twice.
+    /// The outcome of the first attempt `request` if it may be this recorded request, which a proxy has
+    /// signed again. `None` if it is a new request.
     fn answer_new_signature(
         &self,
         request: RequestIdentity,
@@ -92,14 +92,17 @@ impl RequestRow {
             return None;
         };
         // Each forked process needs an upload of its own, and an unused one holds nothing.
-        let is_write = !matches!(self.outcome, Err(_) | Ok(Receipt::UploadCreated(_)));
         let is_repeated = request.get_id_sharing() == Some(IdSharing::Possible)
-            && self.fingerprint == request.fingerprint;
+            && self.fingerprint == request.fingerprint
+            && !matches!(
+                self.outcome,
+                Ok(Receipt::UploadCreated(_)) | Err(Rejection::RequestIdReused)
+            );
         // Another process that got this success would take an old modification time for a new one.
         let is_late = signed_unix_seconds > recorded_time.saturating_add(MAX_CLOCK_STEP_SECONDS);
-        (is_repeated && is_write).then(|| match is_late {
-            true => Err(Rejection::AmbiguousDuplicate),
-            false => self.outcome.clone(),
+        is_repeated.then(|| match self.outcome {
+            Ok(_) if is_late => Err(Rejection::AmbiguousDuplicate),
+            _ => self.outcome.clone(),
         })
     }
 
