@@ -225,5 +225,5 @@ A marker file would do too, but an unmount could fall between its check and the 
 - A new leader needs the controller once, for the recovery ID. A shard without a leader holds back all reclamation.
 - While fewer than `parity + 1` failure domains work, changes get fewer copies. A restore warns of missing nodes, and refuses if
   more than `parity` domains are missing.
-- Damage to the very last frame in every copy looks like a torn append, and that frame is dropped.
+- Damage to the very last frame in every copy looks like a torn append, and that frame is dropped, [with a notice](bug-damaged-last-frame-is-dropped.md).
 - A restore holds the changes of four shards in memory, and a whole copy of the index in a temporary directory.

@@ -13,6 +13,8 @@
 //! 3. A file that a committed snapshot can need is removed only after a later snapshot is committed.
 //! 4. Storage nodes free a shard's bytes only after an [`ArchiveBarrier`] has confirmed that shard.
 //! 5. An archive that is ahead of its group's log is never replaced within its lineage.
+//! 6. After a recovery, the change files start with the oldest change that the leader has, so that a
+//!    restore can link them to an earlier lineage until their own snapshot is committed.
 //!
 //! A new snapshot is the only maintenance: it bounds the change files, repairs, drains, erases and
 //! changes the key. `journal/index-archive.md` has the alternatives.

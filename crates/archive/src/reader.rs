@@ -32,6 +32,7 @@ pub struct FileReader {
     offset: u64,
     /// The bytes from `offset` on that were already read.
     buffer: Bytes,
+    has_invalid_end: bool,
 }
 
 impl FileReader {
@@ -50,6 +51,7 @@ impl FileReader {
             is_direct: false,
             offset: 0,
             buffer: Bytes::new(),
+            has_invalid_end: false,
         })
     }
 
@@ -65,6 +67,11 @@ impl FileReader {
     pub fn describe_damage(&self) -> ArchiveError {
         let group_id = self.name.file.group_id;
         ArchiveError::Damaged { group_id, file_name: self.name.to_string(), offset: self.offset }
+    }
+
+    /// Whether the frames have ended before bytes that every copy has, and that are valid in none.
+    pub fn has_invalid_end(&self) -> bool {
+        self.has_invalid_end
     }
 
     pub async fn read_frame(&mut self) -> Result<Option<Frame>> {
@@ -98,6 +105,7 @@ impl FileReader {
             let remainder = self.read_bytes(copy, MAX_SEARCH_LENGTH).await?;
             has_later_frame |= self.cipher.contains_frame(self.offset, &remainder);
         }
+        self.has_invalid_end = invalid_copy_count == self.copies.len();
         if has_later_frame { Err(self.describe_damage()) } else { Ok(None) }
     }
 

@@ -177,7 +177,12 @@ impl Archiver {
                     changes.record_term(group.group_id, group.term, Instant::now());
                 }
             }
-            self.resources.consensus.change_log().expire_changes();
+            let change_log = self.resources.consensus.change_log();
+            // The leader after a quorum recovery continues the archive with them.
+            for group in status.replicas.iter().filter(|group| group.leader_id.is_none()) {
+                change_log.retain_changes(group.group_id);
+            }
+            change_log.expire_changes();
             self.report_lag();
         }
     }

@@ -98,6 +98,13 @@ impl ChangeLog {
         self.state.lock().groups.get(&group_id).map_or(0, |group| group.last_index)
     }
 
+    /// The index after which all changes are retained.
+    pub fn get_start_index(&self, group_id: RaftGroupId) -> u64 {
+        self.state.lock().groups.get(&group_id).map_or(0, |group| {
+            group.queue.front().map_or(group.last_index, |first| first.write_set.first_index - 1)
+        })
+    }
+
     /// The term of the entry at [`Self::get_last_index`], and the index of an early entry of that term.
     pub fn get_latest_term(&self, group_id: RaftGroupId) -> (u64, u64) {
         let entry = self.state.lock().groups.get(&group_id).map(|group| group.term_entry);

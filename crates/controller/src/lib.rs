@@ -3,6 +3,7 @@
 //! The controller is one more Raft group on the index nodes. It is never on the PUT path: nodes
 //! cache what they read from it, and keep serving while it is unavailable.
 
+pub mod archive_links;
 mod archive_space;
 mod bootstrap;
 pub mod catalog;

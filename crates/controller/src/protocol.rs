@@ -56,6 +56,8 @@ pub enum Command {
     /// Returns `()`.
     RecordBackup(BackupRecord),
     Erasure(crate::erasures::Command),
+    /// Links the latest recovery, unless it has a link. Returns `()`.
+    RecordArchiveLink(crate::archive_links::ArchiveLink),
 }
 
 /// Describes the latest complete backup.

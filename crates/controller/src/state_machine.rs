@@ -27,7 +27,7 @@ use crate::membership::{Counters, mark_evacuated, raise_identifier};
 use crate::placement::{describe_peer, set_index_nodes};
 use crate::protocol::{BackupRecord, Command, DirectoryRegistration, Query, Rejection};
 use crate::rejection::{encode_rejection, encode_success};
-use crate::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, Registration, Role, erasures};
+use crate::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, Registration, Role, archive_links, erasures};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
@@ -136,6 +136,12 @@ fn apply_command(
         Command::RecordDiskLocations { node_id, locations } => {
             let map = load_map(transaction)?;
             record_locations(transaction, &map, node_id, locations)?
+        }
+        Command::RecordArchiveLink(link) => {
+            if let Some(recovery_id) = transaction.get(RECOVERY_ID_KEY)? {
+                archive_links::record_link(transaction, recovery_id, link)?;
+            }
+            encode_success(())
         }
         Command::RecordBackup(record) => {
             transaction.put(LATEST_BACKUP_KEY.to_vec(), &record);

@@ -8,6 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_archive::{Archive, ArchivedGroup};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::recovery::RaftGroupImport;
+use groupstore_controller::archive_links::ShardSource;
 use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap};
 use groupstore_rpc::Client;
 
@@ -24,10 +26,27 @@ pub struct GroupCopy {
     pub is_outdated: bool,
     /// Whether the archive has later changes that cannot be restored.
     pub omits_changes: bool,
+    /// Whether the archive's last frame is omitted, because it is torn or damaged in every copy.
+    pub has_invalid_end: bool,
+    is_from_mirror: bool,
     pub(crate) recovery_id: Option<u64>,
     pub(crate) term: u64,
     pub(crate) last_index: u64,
     pub(crate) manifest: GroupManifest,
+}
+
+impl GroupCopy {
+    /// Describes an import of this copy, whose log starts after `start_index`.
+    pub(crate) fn describe_source(&self, start_index: u64) -> ShardSource {
+        match self.is_from_mirror {
+            true => ShardSource::Other,
+            false => ShardSource::Archive {
+                recovery_id: self.recovery_id,
+                index: self.last_index,
+                start_index,
+            },
+        }
+    }
 }
 
 pub(crate) async fn copy_group(
@@ -52,6 +71,8 @@ pub(crate) async fn copy_opened_group(
         archived_unix_ms: group.get_unix_time_ms(),
         is_outdated: group.is_outdated(),
         omits_changes: group.omits_changes(),
+        has_invalid_end: group.has_invalid_end(),
+        is_from_mirror: group.is_from_mirror(),
         recovery_id: group.get_recovery_id(),
         term: group.get_term(),
         last_index: group.get_last_index(),
@@ -96,6 +117,8 @@ pub struct ArchiveCopy {
     pub outdated_group_ids: Vec<RaftGroupId>,
     /// See [`GroupCopy::omits_changes`].
     pub incomplete_group_ids: Vec<RaftGroupId>,
+    /// See [`GroupCopy::has_invalid_end`].
+    pub truncated_group_ids: Vec<RaftGroupId>,
 }
 
 impl ArchiveCopy {
@@ -134,7 +157,12 @@ impl ArchiveCopy {
             Vec::from_iter(controller.is_outdated.then_some(CONTROLLER_RAFT_GROUP_ID));
         let mut incomplete_group_ids =
             Vec::from_iter(controller.omits_changes.then_some(CONTROLLER_RAFT_GROUP_ID));
+        let mut truncated_group_ids =
+            Vec::from_iter(controller.has_invalid_end.then_some(CONTROLLER_RAFT_GROUP_ID));
         for shard in shards {
+            let source = shard.describe_source(RaftGroupImport::DEFAULT_START_INDEX);
+            backup.sources.insert(shard.group_id, source);
+            truncated_group_ids.extend(shard.has_invalid_end.then_some(shard.group_id));
             incomplete_group_ids.extend(shard.omits_changes.then_some(shard.group_id));
             outdated_group_ids.extend(shard.is_outdated.then_some(shard.group_id));
             backup.manifest.started_unix_ms =
@@ -147,6 +175,7 @@ impl ArchiveCopy {
             missing_node_names,
             outdated_group_ids,
             incomplete_group_ids,
+            truncated_group_ids,
         })
     }
 }

@@ -4,6 +4,7 @@
 //! before it started. The controller is exported last, so it knows every disk and bucket that a
 //! shard references. The manifest holds each page's CRC and is written after all pages are durable.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_commit_log::{Disk, read_state_file, write_state_file};
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::recovery::{RaftGroupExport, Rows};
+use groupstore_controller::archive_links::ShardSource;
 use groupstore_controller::catalog::{DataKeyEntry, DataKeyPurpose};
 use groupstore_controller::protocol::{BackupRecord, Command, Query};
 use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ControllerClient};
@@ -55,6 +57,8 @@ pub struct Backup {
     pub manifest: Manifest,
     /// The data keys that a restore adds to the backup's own.
     pub(crate) later_data_keys: Vec<(DataKeyEntry, DataKeyPurpose)>,
+    /// Has every shard if this is a copy of the archive, and none otherwise.
+    pub(crate) sources: BTreeMap<RaftGroupId, ShardSource>,
 }
 
 /// Receives the number of rows in each page that was processed.
@@ -66,7 +70,7 @@ fn format_file_name(group_id: RaftGroupId) -> String {
 
 impl Backup {
     pub(crate) fn new(disk: Arc<dyn Disk>, manifest: Manifest) -> Self {
-        Self { disk, manifest, later_data_keys: Vec::new() }
+        Self { disk, manifest, later_data_keys: Vec::new(), sources: BTreeMap::new() }
     }
 
     /// Writes a backup of a running cluster to the empty `disk`.

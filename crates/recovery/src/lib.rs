@@ -8,6 +8,7 @@ mod archive;
 mod backup;
 mod controller_rows;
 mod id_ranges;
+mod links;
 mod lost_shards;
 mod orphans;
 mod quorum;

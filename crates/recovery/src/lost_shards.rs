@@ -17,6 +17,7 @@ use groupstore_controller::{ClusterMap, Role};
 
 use crate::archive::{GroupCopy, copy_group};
 use crate::backup::ProgressCallback;
+use crate::links::{fetch_recovery_id, record_link};
 use crate::quorum::discover_archive;
 use crate::restore::import_pages;
 use crate::{Error, MAX_CONCURRENT_GROUPS, Survivors, compute_deadline};
@@ -63,13 +64,27 @@ impl LostShards {
     /// After an interruption, the shards that were not imported are still lost, and can be copied again.
     pub async fn restore_shards(&self, report_progress: ProgressCallback<'_>) -> Result<(), Error> {
         let recover = Command::Recover { id_floor: 0, index_nodes: None };
-        self.survivors.controller.run_command::<ClusterMap>(&recover, compute_deadline()).await?;
+        let controller = &self.survivors.controller;
+        let previous_id = fetch_recovery_id(controller).await?;
+        controller.run_command::<ClusterMap>(&recover, compute_deadline()).await?;
+        let sources = self.copies.iter().map(|copy| {
+            let start_index = self.start_import(copy, Vec::new()).get_start_index();
+            (copy.group_id, copy.describe_source(start_index))
+        });
+        record_link(controller, previous_id, sources.collect()).await?;
         stream::iter(&self.copies)
             .map(Ok)
             .try_for_each_concurrent(MAX_CONCURRENT_GROUPS, |copy| {
                 self.import_shard(copy, report_progress)
             })
             .await
+    }
+
+    fn start_import(&self, copy: &GroupCopy, voters: Vec<Peer>) -> RaftGroupImport {
+        let client = self.survivors.controller.rpc_client().clone();
+        let mut import = RaftGroupImport::new(client, copy.group_id, voters);
+        import.supersede_log(copy.term, copy.last_index);
+        import
     }
 
     /// The controller finds the new leader among the nodes' replicas, and publishes it in the map.
@@ -83,9 +98,7 @@ impl LostShards {
         peers.sort_by_key(|peer| peer.node_id);
         peers.rotate_left(usize::from(group_id.0) % self.survivors.nodes.len());
         for peer in peers {
-            let client = self.survivors.controller.rpc_client().clone();
-            let mut import = RaftGroupImport::new(client, group_id, vec![peer.clone()]);
-            import.supersede_log(copy.term, copy.last_index);
+            let import = self.start_import(copy, vec![peer.clone()]);
             match import_pages(&*self.disk, group_id, &copy.manifest, import, report_progress).await
             {
                 Err(Error::Group(RecoveryError::Refused { .. })) => {}

@@ -17,7 +17,8 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::recovery::{
     RaftGroupExport, RaftGroupImport, TERM_MARGIN, force_membership,
 };
-use groupstore_controller::protocol::{Command, DirectoryRegistration, Query};
+use groupstore_controller::archive_links::ShardSource;
+use groupstore_controller::protocol::{Command, DirectoryRegistration};
 use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, compute_range_number};
 use groupstore_rpc::Client;
 use groupstore_types::codec;
@@ -25,13 +26,12 @@ use groupstore_types::codec;
 use crate::archive::{GroupCopy, copy_opened_group, read_archived_controller};
 use crate::backup::ProgressCallback;
 use crate::controller_rows::ControllerRows;
+use crate::links::{RECOVERY_ID_QUERY, fetch_recovery_id, record_link};
 use crate::quorum::list_storage_addresses;
 use crate::restore::import_pages;
 use crate::{Error, LostQuorum, MAX_CONCURRENT_GROUPS, Survivors, compute_deadline};
 
 const RECOVER_COMMAND: Command = Command::Recover { id_floor: 0, index_nodes: None };
-/// The answer has the same recovery ID for every directory.
-const RECOVERY_ID_QUERY: Query = Query::FindDirectory { directory_id: 0 };
 
 pub struct QuorumRecovery {
     survivors: Survivors,
@@ -133,20 +133,24 @@ impl QuorumRecovery {
         Ok(())
     }
 
+    async fn export_controller(&self, quorum: &LostQuorum) -> Result<ControllerRows, Error> {
+        let mut export =
+            RaftGroupExport::start_at_replica(self.rpc_client(), quorum.group_id, &quorum.source)
+                .await?;
+        ControllerRows::load(async || Ok(export.read_rows().await?)).await
+    }
+
     async fn discover_archive(&self, mirror_address: Option<&str>) -> Result<Discovery, Error> {
         let client = self.rpc_client();
         let Some(quorum) = self.find_controller_quorum() else {
             let controller = &self.survivors.controller;
             let map = controller.fetch_map(compute_deadline()).await?;
-            let DirectoryRegistration { recovery_id, .. } =
-                controller.run_query(&RECOVERY_ID_QUERY, compute_deadline()).await?;
+            let recovery_id = fetch_recovery_id(controller).await?;
             let archive =
                 Archive::discover(client, &list_storage_addresses(&map), mirror_address).await?;
             return Ok(Discovery { archive, map, range_number: compute_range_number(recovery_id) });
         };
-        let mut export =
-            RaftGroupExport::start_at_replica(client, quorum.group_id, &quorum.source).await?;
-        let rows = ControllerRows::load(async || Ok(export.read_rows().await?)).await?;
+        let rows = self.export_controller(quorum).await?;
         let DirectoryRegistration { recovery_id, .. } = rows.run_query(RECOVERY_ID_QUERY)?;
         let range_number = compute_range_number(recovery_id);
         let map = rows.query_map()?;
@@ -163,19 +167,33 @@ impl QuorumRecovery {
         report_progress: ProgressCallback<'_>,
     ) -> Result<(), Error> {
         let controller = &self.survivors.controller;
-        let map: ClusterMap = match self.find_controller_quorum() {
-            Some(quorum) => {
-                self.recover_controller(quorum).await?;
-                controller.fetch_map(compute_deadline()).await?
+        let previous_id = match self.find_controller_quorum() {
+            Some(quorum) => self.recover_controller(quorum).await?,
+            None => {
+                let previous_id = fetch_recovery_id(controller).await?;
+                controller.run_command::<ClusterMap>(&RECOVER_COMMAND, compute_deadline()).await?;
+                previous_id
             }
-            None => controller.run_command(&RECOVER_COMMAND, compute_deadline()).await?,
         };
-        for quorum in
-            self.quorums.iter().filter(|quorum| quorum.group_id != CONTROLLER_RAFT_GROUP_ID)
-        {
-            let group_id = quorum.group_id;
-            if let Some(copy) = self.copies.get(&group_id) {
+        let map = controller.fetch_map(compute_deadline()).await?;
+        let shards =
+            self.quorums.iter().filter(|quorum| quorum.group_id != CONTROLLER_RAFT_GROUP_ID);
+        let mut imports = BTreeMap::new();
+        let mut sources = BTreeMap::new();
+        for quorum in shards.clone() {
+            let (term, index) = quorum.last_entry;
+            let mut source = ShardSource::Survivor { term, index };
+            if let Some(copy) = self.copies.get(&quorum.group_id) {
                 let import = self.start_replacement(quorum, copy).await?;
+                source = copy.describe_source(import.get_start_index());
+                imports.insert(quorum.group_id, (copy, import));
+            }
+            sources.insert(quorum.group_id, source);
+        }
+        record_link(controller, previous_id, sources).await?;
+        for quorum in shards {
+            let group_id = quorum.group_id;
+            if let Some((copy, import)) = imports.remove(&group_id) {
                 import_pages(&*self.disk, group_id, &copy.manifest, import, report_progress)
                     .await?;
             } else {
@@ -193,14 +211,18 @@ impl QuorumRecovery {
         ))
     }
 
-    async fn recover_controller(&self, quorum: &LostQuorum) -> Result<(), Error> {
+    /// Returns the ID of the recovery before this one.
+    async fn recover_controller(&self, quorum: &LostQuorum) -> Result<Option<u64>, Error> {
         let voters = quorum.list_new_voters();
         let Some(copy) = self.copies.get(&quorum.group_id) else {
+            let DirectoryRegistration { recovery_id, .. } =
+                self.export_controller(quorum).await?.run_query(RECOVERY_ID_QUERY)?;
             let command = Some(codec::encode(&RECOVER_COMMAND));
             force_membership(self.rpc_client(), quorum.group_id, &voters, command).await?;
-            return Ok(());
+            return Ok(recovery_id);
         };
         let rows = ControllerRows::read_pages(&*self.disk, &copy.manifest).await?;
+        let DirectoryRegistration { recovery_id, .. } = rows.run_query(RECOVERY_ID_QUERY)?;
         let map: ClusterMap =
             rows.apply_command(&RECOVER_COMMAND, copy.manifest.elapsed_ms, copy.archived_unix_ms)?;
         // Such a node exits once the controller answers, and the group would lose its quorum again.
@@ -208,7 +230,8 @@ impl QuorumRecovery {
             return Err(Error::RemovedSurvivor(peer.address.clone()));
         }
         rows.import_rows(self.start_replacement(quorum, copy).await?, copy.manifest.elapsed_ms)
-            .await
+            .await?;
+        Ok(recovery_id)
     }
 
     async fn start_replacement(

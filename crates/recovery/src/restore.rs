@@ -9,6 +9,7 @@ use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::RaftGroupImport;
+use groupstore_controller::archive_links::ArchiveLink;
 use groupstore_controller::catalog::{
     self, AccessKey, Bucket, BucketSummary, DataKeyEntry, DataKeyPurpose,
 };
@@ -161,8 +162,12 @@ impl Backup {
             let _: Vec<DataKeyEntry> =
                 rows.apply_command(&Command::Catalog(addition), elapsed_ms, entry.added_unix_ms)?;
         }
-        let map: ClusterMap =
-            rows.apply_command(&command, elapsed_ms, self.manifest.started_unix_ms)?;
+        let unix_time_ms = self.manifest.started_unix_ms;
+        let map: ClusterMap = rows.apply_command(&command, elapsed_ms, unix_time_ms)?;
+        if !self.sources.is_empty() {
+            let link = ArchiveLink { previous_id: None, sources: self.sources.clone() };
+            rows.apply_command::<()>(&Command::RecordArchiveLink(link), elapsed_ms, unix_time_ms)?;
+        }
         let replica_count = map.settings.index_replica_count.into();
         if node_count < replica_count {
             return Err(BootstrapError::TooFewNodes { replica_count, node_count }.into());

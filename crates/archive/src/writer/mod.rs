@@ -85,7 +85,7 @@ struct NewSnapshot {
     /// The state from which the latest page was read.
     end: Position,
     earlier_change_bytes: u64,
-    _permit: OwnedSemaphorePermit,
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
 pub struct Writer {
@@ -175,6 +175,7 @@ impl Writer {
                 }
                 Err(error) => {
                     writer.record_error(&error);
+                    writer.resources.consensus.change_log().retain_changes(group_id);
                     let is_rolled_back = matches!(error, ArchiveError::RolledBack);
                     sleep(if is_rolled_back { FLUSH_INTERVAL } else { RETRY_DELAY }).await;
                 }
@@ -231,12 +232,16 @@ impl Writer {
         let is_disposable = !(listing.list_files(self.group_id))
             .any(|file| file.lineage == lineage && file.kind == FileKind::Snapshot);
         self.discarded_files = None;
-        self.start_chain(chain.unwrap_or(Chain { is_disposable, ..Chain::new(applied_index) }));
+        let archived_index = chain.as_ref().map_or(applied_index, |chain| chain.last_index);
+        let start_index = match lineage.recovery_id {
+            Some(_) => self.resources.consensus.change_log().get_start_index(self.group_id),
+            None => applied_index,
+        };
+        self.start_chain(chain.unwrap_or(Chain { is_disposable, ..Chain::new(start_index) }));
+        self.flush_at = Instant::now();
         // The lag of earlier leaders continues.
         let change_log = self.resources.consensus.change_log();
-        if let Some(applied_at) =
-            change_log.find_change_time(self.group_id, self.chain.last_index + 1)
-        {
+        if let Some(applied_at) = change_log.find_change_time(self.group_id, archived_index + 1) {
             let mut current_at = self.handle.current_at.lock();
             *current_at = applied_at.min(*current_at);
         }
@@ -260,11 +265,9 @@ impl Writer {
         self.start_chain(Chain { is_disposable, ..Chain::new(applied_index) });
     }
 
-    /// A chain that has a snapshot can continue once there is space. Any other must not fill the disks.
+    /// Changes that lack a snapshot must not take the space that it needs.
     fn handle_lack_of_space(&mut self) {
-        if self.chain.snapshot.is_some() {
-            self.resources.consensus.change_log().retain_changes(self.group_id);
-        } else if self.chain.is_disposable
+        if self.chain.is_disposable
             && let Some(first) = self.chain.change_files.first()
         {
             let last_number = FileNumber { term: self.term, sequence: self.last_sequence };
@@ -489,11 +492,13 @@ impl Writer {
             || self.needs_repair(map)
     }
 
-    /// Does nothing while the node writes too many other snapshots.
+    /// Does nothing while the node writes too many other snapshots. The controller's is short, and has
+    /// the links that the shards' changes need.
     fn start_snapshot(&mut self, map: &ClusterMap) -> Result {
-        let Ok(permit) = self.resources.snapshot_permits.clone().try_acquire_owned() else {
+        let permit = self.resources.snapshot_permits.clone().try_acquire_owned().ok();
+        if permit.is_none() && self.group_id != CONTROLLER_RAFT_GROUP_ID {
             return Ok(());
-        };
+        }
         self.new_snapshot = Some(NewSnapshot {
             output: self.create_file(map, FileKind::Snapshot)?,
             next_key: Some(Vec::new()),

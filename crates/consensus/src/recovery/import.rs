@@ -68,6 +68,9 @@ pub struct RaftGroupImport {
 }
 
 impl RaftGroupImport {
+    /// [`Self::get_start_index`] of an import that supersedes no log.
+    pub const DEFAULT_START_INDEX: u64 = InitialState::FIRST_ENTRY.index;
+
     /// The `voters` must never have held the group.
     pub fn new(client: Client, group_id: RaftGroupId, voters: Vec<Peer>) -> Self {
         let next_chunk = ChunkId::generate(client.environment());
@@ -114,6 +117,11 @@ impl RaftGroupImport {
     /// controller follow the highest term, so they prefer this group to what remains of that one.
     pub fn supersede_log(&mut self, term: u64, index: u64) {
         self.applied = EntryId { term: term + TERM_MARGIN, index: index + INDEX_MARGIN };
+    }
+
+    /// The group's log will start after this index.
+    pub fn get_start_index(&self) -> u64 {
+        self.applied.index
     }
 
     pub async fn write_rows(&mut self, rows: Rows) -> Result<(), RecoveryError> {

@@ -11,14 +11,15 @@ use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::catalog::{self, DataKeyEntry, DataKeyPurpose, generate_data_key};
 use groupstore_controller::{DiskState, MapChange, protocol};
 use groupstore_maintenance::{MaintenanceIndex, run_store_passes};
-use groupstore_recovery::{ArchiveCopy, Error};
+use groupstore_recovery::{ArchiveCopy, Error, QuorumRecovery, Survivors};
 use groupstore_rpc::Client;
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{
-    Body, Cluster, Hosts, MAX_STORAGE_NODE_COUNT, create_options, start_deadline,
+    Body, Cluster, FIRST_INDEX_HOST_INDEX, Hosts, MAX_STORAGE_NODE_COUNT, create_options,
+    start_deadline,
 };
 
 const MAX_LOSS: Duration = Duration::from_secs(5);
@@ -323,6 +324,113 @@ fn second_restore_uses_the_archive_of_the_first_one() {
     LostIndex::create(cluster, 0..3).restore_cluster(3).assert_intact(&live);
 }
 
+/// With this latency, the snapshots of 128 shards take over 12 s.
+const SLOW_DISK_LATENCY: Duration = Duration::from_millis(50);
+
+fn set_latency(disks: &[SimulatedDisk], extra_latency: Duration) {
+    disks
+        .iter()
+        .for_each(|disk| disk.set_condition(DiskCondition { extra_latency, ..Default::default() }));
+}
+
+/// Deletes `bodies`, and loses the index while most shards have only `old_snapshots`.
+fn delete_and_lose_index(cluster: Cluster, bodies: &[Body], old_snapshots: &[String]) -> LostIndex {
+    cluster.delete_objects(bodies);
+    cluster.hosts.advance_time(MAX_LOSS.as_millis() as u64);
+    let names = list_archive_files(&cluster.hosts, 0, "");
+    let old_count = old_snapshots.iter().filter(|name| names.contains(name)).count();
+    assert!(old_count > 32, "old_count={old_count}");
+    set_latency(&cluster.hosts.disks, Duration::ZERO);
+    let site = LostIndex::create(cluster, 0..3);
+    site.hosts.advance_time(2000);
+    assert_eq!(site.hosts.run(site.copy_archive()).unwrap().incomplete_group_ids, []);
+    site
+}
+
+/// Returns 600 objects, and the names of the snapshots.
+fn start_sharded_cluster(index_node_count: usize) -> (Cluster, Vec<Body>, Vec<String>) {
+    let cluster = Cluster::start_sharded(0, index_node_count, 3, 128);
+    let bodies = cluster.put_objects(600, 100);
+    wait_for_goal(&cluster, ArchiveGoal::Redundant);
+    let mut names = list_archive_files(&cluster.hosts, 0, "");
+    names.retain(|name| name.contains("snapshot"));
+    (cluster, bodies, names)
+}
+
+fn assert_only_indexed(site: LostIndex, bodies: &[Body], kept: Range<usize>) {
+    site.hosts.run(site.restore_index()).unwrap();
+    let cluster = Cluster::connect(site.hosts);
+    let indexes = (0..bodies.len()).filter(|index| is_indexed(&cluster, &bodies[*index]));
+    assert_eq!(Vec::from_iter(indexes), Vec::from_iter(kept));
+}
+
+#[test]
+fn changes_after_repeated_restores_are_restorable_before_their_snapshots() {
+    let (cluster, bodies, snapshots) = start_sharded_cluster(1);
+    let mut site = delete_and_lose_index(cluster, &bodies[..150], &snapshots);
+    for deleted in bodies[150..450].chunks(150) {
+        let hosts = &site.hosts;
+        let old_names = [0, 1, 2].map(|index| list_archive_files(hosts, index, ""));
+        hosts.run(site.restore_index()).unwrap();
+        // A slow disk would take long to open its files.
+        while (0..3).any(|index| list_archive_files(hosts, index, "") == old_names[index]) {
+            hosts.advance_time(1);
+        }
+        set_latency(&hosts.disks, SLOW_DISK_LATENCY);
+        site = delete_and_lose_index(Cluster::connect(site.hosts), deleted, &snapshots);
+    }
+    assert_only_indexed(site, &bodies, 450..600);
+}
+
+#[test]
+fn changes_after_a_quorum_recovery_are_restorable_before_their_snapshots() {
+    for is_survivor_stale in [false, true] {
+        let (cluster, bodies, snapshots) = start_sharded_cluster(3);
+        let hosts = &cluster.hosts;
+        if is_survivor_stale {
+            hosts.stop_index_node(0);
+            hosts.advance_time(2000);
+        }
+        cluster.delete_objects(&bodies[..200]);
+        // Only the archive, or only the survivor, has those deletions.
+        hosts.advance_time(if is_survivor_stale { 4000 } else { 100 });
+        (1..3).for_each(|index| hosts.stop_index_node(index));
+        if is_survivor_stale {
+            hosts.start_index_node(0);
+        }
+        // Longer than a replica with a leader keeps its changes.
+        hosts.advance_time(if is_survivor_stale { 2000 } else { 62_000 });
+        let addresses = [hosts.list_index_peers().swap_remove(0).address];
+        let disk = Arc::new(SimulatedDisk::new(hosts.get_random().clone()));
+        let recover = async {
+            let survivors = Survivors::fetch(cluster.controller.rpc_client(), &addresses).await?;
+            let mut recovery = QuorumRecovery::new(survivors, disk);
+            recovery.compare_archive(None, &|_| {}).await?;
+            recovery.recover_quorums(&|_| {}).await
+        };
+        set_latency(&hosts.disks, SLOW_DISK_LATENCY);
+        hosts.run(recover).unwrap();
+        let site = delete_and_lose_index(cluster, &bodies[200..400], &snapshots);
+        assert_only_indexed(site, &bodies, 400..600);
+    }
+}
+
+#[test]
+fn last_frame_that_is_damaged_in_every_copy_is_reported() {
+    let (cluster, _) = start_archived_cluster();
+    let site = LostIndex::create(cluster, 0..3);
+    let hosts = &site.hosts;
+    let name = list_archive_files(hosts, 0, "0001-changes").pop().unwrap();
+    let read_length = async { hosts.disks[0].open_file(&name).await?.get_length().await };
+    let offset = hosts.run(read_length).unwrap() - 1;
+    for node_index in 0..3 {
+        assert_eq!(hosts.run(site.copy_archive()).unwrap().truncated_group_ids, []);
+        corrupt_files(hosts, node_index, name.strip_prefix("index-").unwrap(), offset);
+    }
+    let group_ids = hosts.run(site.copy_archive()).unwrap().truncated_group_ids;
+    assert_eq!(group_ids, [groupstore_consensus::RaftGroupId(1)]);
+}
+
 #[test]
 fn changes_get_their_copies_before_the_new_snapshots_are_written() {
     let cluster = Cluster::start_with_shards(0, 128);
@@ -332,10 +440,7 @@ fn changes_get_their_copies_before_the_new_snapshots_are_written() {
     (0..2).for_each(|index| hosts.cut_power(index));
     cluster.delete_objects(&bodies);
     wait_for_goal(&cluster, ArchiveGoal::Durable);
-    // The 129 snapshots then take over 12 s.
-    let condition =
-        DiskCondition { extra_latency: Duration::from_millis(50), ..Default::default() };
-    hosts.disks[2].set_condition(condition);
+    set_latency(&hosts.disks[2..], SLOW_DISK_LATENCY);
     (0..2).for_each(|index| hosts.start_node(index));
     hosts.advance_time(6000);
     let cluster = LostIndex::create(cluster, 0..2).restore_cluster(2);
@@ -470,6 +575,23 @@ fn requests_succeed_while_the_archive_cannot_be_written() {
     set_hanging(false);
     wait_for_goal(&cluster, ArchiveGoal::Durable);
     LostIndex::create(cluster, 0..3).restore_cluster(3).assert_readable(&bodies);
+}
+
+#[test]
+fn leader_that_cannot_reach_two_storage_nodes_archives_on_the_others() {
+    // Two of these are not the controller's leader, so the storage nodes stay up in the map.
+    for host_index in FIRST_INDEX_HOST_INDEX..FIRST_INDEX_HOST_INDEX + 3 {
+        let cluster = Cluster::start_sharded(0, 3, 5, 32);
+        let bodies = cluster.put_objects(200, 100);
+        wait_for_goal(&cluster, ArchiveGoal::Redundant);
+        let links = (0..2).flat_map(|index| [(host_index, index), (index, host_index)]);
+        cluster.hosts.fabric.lock().blocked_links.extend(links);
+        cluster.delete_objects(&bodies);
+        let start = get_time(&cluster);
+        wait_for_goal(&cluster, ArchiveGoal::Durable);
+        let duration = get_time(&cluster) - start;
+        assert!(duration < Duration::from_secs(15), "duration={duration:?}");
+    }
 }
 
 #[test]

@@ -47,7 +47,7 @@ const STEP: Duration = Duration::from_millis(1);
 const TIMEOUT: Duration = Duration::from_secs(120);
 const INDEX_ADDRESSES: [&str; 3] = ["index", "index-1", "index-2"];
 pub const MAX_STORAGE_NODE_COUNT: usize = 8;
-const FIRST_INDEX_HOST_INDEX: usize = MAX_STORAGE_NODE_COUNT;
+pub const FIRST_INDEX_HOST_INDEX: usize = MAX_STORAGE_NODE_COUNT;
 const CLIENT_HOST_INDEX: usize = FIRST_INDEX_HOST_INDEX + INDEX_ADDRESSES.len();
 
 /// Every test must pass at every seed. `SEED_OFFSET=N cargo test` tries others.
@@ -401,9 +401,18 @@ impl Cluster {
 
     /// Has three storage nodes, and stores three copies of each body.
     pub fn start_with_shards(seed: u64, shard_count: u16) -> Self {
+        Self::start_sharded(seed, 1, 3, shard_count)
+    }
+
+    pub fn start_sharded(
+        seed: u64,
+        index_node_count: usize,
+        node_count: usize,
+        shard_count: u16,
+    ) -> Self {
         let mut hosts = Hosts::new(seed, create_options());
         hosts.shard_count = shard_count;
-        Self::start_on_hosts(hosts, 1, 3, 1)
+        Self::start_on_hosts(hosts, index_node_count, node_count, 1)
     }
 
     fn start_on_hosts(

@@ -13,7 +13,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, anyhow, ensure};
 use groupstore_commit_log::LocalDisk;
 use groupstore_consensus::RaftGroupId;
-use groupstore_recovery::{ArchiveCopy, Backup, LostShards, QuorumRecovery, Survivors};
+use groupstore_recovery::{ArchiveCopy, Backup, GroupCopy, LostShards, QuorumRecovery, Survivors};
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -252,6 +252,23 @@ fn print_omitted_changes(group_id: RaftGroupId) {
     );
 }
 
+fn print_invalid_end(group_id: RaftGroupId) {
+    println!(
+        "The last archived changes of {} are omitted, because they are torn or damaged in every \
+         copy. Objects that they deleted or overwrote can return unreadable.",
+        group_id.describe()
+    );
+}
+
+fn print_omissions(copy: &GroupCopy) {
+    if copy.omits_changes {
+        print_omitted_changes(copy.group_id);
+    }
+    if copy.has_invalid_end {
+        print_invalid_end(copy.group_id);
+    }
+}
+
 fn print_missing_nodes(node_names: &[String]) {
     if !node_names.is_empty() {
         println!(
@@ -362,6 +379,7 @@ impl RecoveryOptions {
             missing_node_names,
             outdated_group_ids,
             incomplete_group_ids,
+            truncated_group_ids,
         } = ArchiveCopy::create(
             &client,
             storage_nodes,
@@ -373,12 +391,17 @@ impl RecoveryOptions {
         .context("nothing was changed: cannot read the index archive")?;
         println!(
             "The archive is {}: {} rows. Its shards last changed between {} and {}.",
-            if incomplete_group_ids.is_empty() { "complete" } else { "incomplete" },
+            if incomplete_group_ids.is_empty() && truncated_group_ids.is_empty() {
+                "complete"
+            } else {
+                "incomplete"
+            },
             backup.manifest.count_rows(),
             format_unix_time(min_archived_unix_ms),
             format_unix_time(backup.manifest.started_unix_ms)
         );
         incomplete_group_ids.into_iter().for_each(print_omitted_changes);
+        truncated_group_ids.into_iter().for_each(print_invalid_end);
         source.check_outdated_groups(outdated_group_ids)?;
         print_missing_nodes(&missing_node_names);
         self.import_backup(&client, &backup, ARCHIVE_WARNING).await?;
@@ -409,9 +432,7 @@ impl RecoveryOptions {
                 "{}: no voter survives; last archived at {archived_at}",
                 copy.group_id.describe()
             );
-            if copy.omits_changes {
-                print_omitted_changes(copy.group_id);
-            }
+            print_omissions(copy);
         }
         let outdated_copies = shards.copies.iter().filter(|copy| copy.is_outdated);
         source.check_outdated_groups(outdated_copies.map(|copy| copy.group_id).collect())?;
@@ -514,9 +535,7 @@ impl RecoveryOptions {
                 copy.group_id.describe(),
                 format_unix_time(copy.archived_unix_ms)
             );
-            if copy.omits_changes {
-                print_omitted_changes(copy.group_id);
-            }
+            print_omissions(copy);
         }
         for (group_id, error) in &recovery.skipped_shards {
             println!("{}: stays without a quorum: {error}", group_id.describe());

@@ -1,5 +1,7 @@
 //! Reads each group's latest rows from the archive: its snapshot, merged with the later changes.
 
+mod replay;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -9,13 +11,16 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use groupstore_consensus::recovery::Rows;
 use groupstore_consensus::{RaftGroupId, RowChange};
-use groupstore_controller::ClusterMap;
+use groupstore_controller::archive_links::{ARCHIVE_LINKS_KEY, ArchiveLinks};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap};
 use groupstore_rpc::Client;
 use groupstore_types::codec;
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use self::replay::Replay;
 use crate::file::{FileKind, FileName};
-use crate::floor::{Floor, LogPosition};
+use crate::floor::Floor;
 use crate::frame::{Frame, Position};
 use crate::protocol::{FileCopy, ListFloors, ListMirror, Listing, MirrorListing};
 use crate::reader::FileReader;
@@ -32,6 +37,8 @@ pub struct Archive {
     floors: Vec<Floor>,
     /// The index node through which the mirror is read instead of those files.
     mirror_address: Option<String>,
+    /// From the controller's archive. Read only if a shard has changes without their snapshot.
+    links: OnceCell<ArchiveLinks>,
 }
 
 impl Archive {
@@ -59,6 +66,7 @@ impl Archive {
             listing,
             floors: floors.into_values().collect(),
             mirror_address: mirror_address.map(String::from),
+            links: OnceCell::new(),
         })
     }
 
@@ -88,7 +96,16 @@ impl Archive {
     /// Reads the group's change files into memory. They are at most as large as its snapshot.
     pub async fn open_group(&self, group_id: RaftGroupId) -> Result<ArchivedGroup> {
         let Some(address) = &self.mirror_address else {
-            return self.read_changes(&self.listing, group_id).await;
+            let mut files = self.listing.list_files(group_id).rev().peekable();
+            let last_lineage = files.peek().map(|file| file.lineage);
+            let snapshot = files.find(|file| file.kind == FileKind::Snapshot);
+            let needs_links = group_id != CONTROLLER_RAFT_GROUP_ID
+                && snapshot.is_some_and(|snapshot| Some(snapshot.lineage) < last_lineage);
+            let links = match needs_links {
+                true => self.links.get_or_try_init(|| self.read_links()).await?,
+                false => &ArchiveLinks::new(),
+            };
+            return self.read_changes(&self.listing, group_id, links).await;
         };
         let MirrorListing { point, lengths } = self.list_mirror(address, group_id).await?;
         let mut has_run_without_mirror = false;
@@ -104,15 +121,40 @@ impl Archive {
             let copy = FileCopy { address: address.clone(), directory_id: 0, length };
             listing.files.insert(FileName { file, is_partial: false }, vec![copy]);
         }
-        let mut group = self.read_changes(&listing, group_id).await?;
+        let mut group = self.read_changes(&listing, group_id, &ArchiveLinks::new()).await?;
+        group.is_from_mirror = true;
         group.is_outdated |= has_run_without_mirror;
         if group.position.index < point.last_index { Err(group.describe_gap()) } else { Ok(group) }
+    }
+
+    /// A controller's archive that is missing or damaged links nothing. A shard can be restored without it.
+    async fn read_links(&self) -> Result<ArchiveLinks> {
+        let read = async {
+            let links = ArchiveLinks::new();
+            let mut group =
+                self.read_changes(&self.listing, CONTROLLER_RAFT_GROUP_ID, &links).await?;
+            while let Some(rows) = group.read_rows().await? {
+                if let Some((_, value)) = rows.iter().find(|(key, _)| key == ARCHIVE_LINKS_KEY) {
+                    return Ok(codec::decode(value).map_err(io::Error::from)?);
+                }
+            }
+            Ok(links)
+        };
+        match read.await {
+            Err(
+                ArchiveError::Missing(_)
+                | ArchiveError::Incomplete { .. }
+                | ArchiveError::Damaged { .. },
+            ) => Ok(ArchiveLinks::new()),
+            result => result,
+        }
     }
 
     async fn read_changes(
         &self,
         listing: &Listing,
         group_id: RaftGroupId,
+        links: &ArchiveLinks,
     ) -> Result<ArchivedGroup> {
         let open_file =
             |file| FileReader::new(&self.client, file, listing.list_copies(file), REQUEST_TIMEOUT);
@@ -121,49 +163,26 @@ impl Archive {
         let mut group = ArchivedGroup {
             group_id,
             recovery_id: snapshot.lineage.recovery_id,
-            is_rolled_back: listing
-                .list_files(group_id)
-                .any(|file| file.kind == FileKind::Rollback && file.lineage >= snapshot.lineage),
+            is_rolled_back: false,
             term: snapshot.number.term,
             is_outdated: false,
             omits_changes: false,
+            has_invalid_end: false,
+            is_from_mirror: false,
+            max_snapshot_index: 0,
             position: Position { index: snapshot.start_index, ..Position::default() },
             changes: Changes::default(),
             snapshot: Some(open_file(snapshot)?),
             page: Rows::new().into_iter().peekable(),
         };
-        let mut files = listing.list_changes(snapshot);
-        files.sort_by_key(|file| file.start_index);
-        for file in files {
-            if file.start_index > group.position.index {
-                // A leader lacked the earlier changes, and has not finished its snapshot.
-                if file.kind == (FileKind::Changes { previous: None }) {
-                    break;
-                }
-                return Err(group.describe_gap());
-            }
-            let mut reader = open_file(file)?;
-            while let Some(frame) = reader.read_frame().await? {
-                let Frame::Changes { first_index, end, transactions } = frame else {
-                    return Err(reader.describe_damage());
-                };
-                if first_index > group.position.index + 1 {
-                    return Err(group.describe_gap());
-                }
-                if end.index > group.position.index {
-                    transactions
-                        .iter()
-                        .try_for_each(|bytes| group.changes.add_transaction(bytes))?;
-                    group.position = end;
-                    group.term = group.term.max(file.number.term);
-                }
-            }
-        }
-        group.omits_changes = listing.list_files(group_id).any(|file| {
-            matches!(file.kind, FileKind::Changes { .. })
-                && (file.lineage, file.start_index) > (snapshot.lineage, group.position.index)
+        let mut replay = Replay::new(&self.client, listing, snapshot);
+        replay.apply_changes(&mut group, links).await?;
+        group.omits_changes = replay.omits_changes();
+        group.has_invalid_end = replay.has_invalid_end();
+        group.is_rolled_back = listing.list_files(group_id).any(|file| {
+            file.kind == FileKind::Rollback && file.lineage.recovery_id >= group.recovery_id
         });
-        let end = LogPosition { lineage: snapshot.lineage, index: group.position.index };
+        let end = replay.end;
         group.is_outdated = self.floors.iter().any(|floor| floor.get(&group_id) > Some(&end));
         Ok(group)
     }
@@ -205,6 +224,10 @@ pub struct ArchivedGroup {
     term: u64,
     is_outdated: bool,
     omits_changes: bool,
+    has_invalid_end: bool,
+    is_from_mirror: bool,
+    /// The last change of the snapshot's own lineage, which the snapshot's end must not exceed.
+    max_snapshot_index: u64,
     position: Position,
     /// Those that were not returned yet.
     changes: Changes,
@@ -219,12 +242,21 @@ impl ArchivedGroup {
         self.omits_changes
     }
 
+    /// Whether the last frame is invalid in every copy. It was torn, or is damaged, and is omitted.
+    pub fn has_invalid_end(&self) -> bool {
+        self.has_invalid_end
+    }
+
+    pub fn is_from_mirror(&self) -> bool {
+        self.is_from_mirror
+    }
+
     /// Whether disks may have freed bytes whose deletion this copy lacks.
     pub fn is_outdated(&self) -> bool {
         self.is_outdated
     }
 
-    /// The latest recovery before the snapshot.
+    /// The latest recovery before the last archived change.
     pub fn get_recovery_id(&self) -> Option<u64> {
         self.recovery_id
     }
@@ -293,11 +325,13 @@ impl ArchivedGroup {
         {
             match reader.read_frame().await? {
                 Some(Frame::Rows(rows)) => self.page = rows.into_iter().peekable(),
-                Some(Frame::SnapshotEnd(end)) if end.index > self.position.index => {
+                Some(Frame::SnapshotEnd(end)) if end.index > self.max_snapshot_index => {
                     return Err(self.describe_gap());
                 }
                 Some(Frame::SnapshotEnd(end)) => {
-                    if end.index == self.position.index {
+                    if end.index == self.position.index
+                        && end.elapsed_ms >= self.position.elapsed_ms
+                    {
                         self.position = end;
                     }
                     self.snapshot = None;
