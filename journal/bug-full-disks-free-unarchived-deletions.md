@@ -13,11 +13,11 @@ enter it. Gateways refuse the commands that grow the index once every disk is ne
 An allowance of an eighth of the reserve was tried first, and tags spent it. With the headroom alone the case got stuck, because
 each refused append left a copy on the other disks. A retry now asks all its disks first, and a refusal frees the journal.
 
-**Not covered.** If other files leave no disk room for the changes, or for a snapshot after a gap, nothing is freed until an operator
-makes room. So can a cluster that 0.4.0 filled, until its index has shrunk. Deletions continue, and `status` names the cause.
+**Not covered.** These rules [were not enough](bug-archive-wait-blocks-full-cluster.md). If other files keep taking every free block, nothing is
+freed until an operator makes room. Deletions continue, and `status` names the cause.
 
 **Cost.** Each disk takes less data, by its largest shard's archive. A full cluster can refuse tags, completions and delete markers.
-Each gateway asks one storage node for its space twice a second, and all of them while that node is full.
+Once every disk is half full, each gateway asks each storage node for its space twice a second.
 
 **Tests.** The case `known/full_disks_free_unarchived_deletions`, also with `--uploads` (8 of 8 runs pass, with the bytes freed
 within 0.4 s), `recovery/full_cluster_never_reclaims`, and `disks_without_space_for_a_deletion_keep_its_bytes_until_it_is_archived`.

@@ -1,6 +1,6 @@
 """Runs the cases of recovery and the index archive."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -33,11 +33,15 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("recovery/archive_stops_during_first_snapshot", 60),
     Case("known/full_disks_free_unarchived_deletions", 40),
     Case("known/full_disks_free_unarchived_deletions", 60, flags="--uploads"),
+    Case("recovery/index_outgrows_archive_headroom", 50),
+    Case("recovery/index_outgrows_archive_headroom", 50, flags="--node-down"),
+    Case("recovery/index_outgrows_archive_headroom", 50, flags="--no-headroom"),
     Case("known/archive_with_fewer_copies", 60, TIMING_BUG),
     Case("recovery/deleted_bucket_returns_unusable", 60),
     Case("recovery/deleted_bucket_keeps_objects", 50),
     Case("recovery/recovered_controller_ignores_newer_shards", 50),
     Case("recovery/lost_empty_put_is_not_listed", 60),
+    Case("recovery/reclaim_hides_lost_empty_put", 20, KNOWN_BUG),
     Case("known/lost_completion_is_not_listed", 20),
     Case("known/scrub_skips_mirror_groups", 40),
     Case("known/status_healthy_with_different_mirror", 100),

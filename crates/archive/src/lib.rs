@@ -11,6 +11,7 @@
 //!    so two leaders may write at once, and a snapshot need not be read at one instant.
 //! 2. A snapshot is committed only after the changes that were made while it was read are archived.
 //! 3. A file that a committed snapshot can need is removed only after a later snapshot is committed.
+//!    Full disks can cost it one of several copies before that.
 //! 4. Storage nodes free a shard's bytes only after an [`ArchiveBarrier`] has confirmed that shard.
 //! 5. An archive that is ahead of its group's log is never replaced within its lineage.
 //! 6. After a recovery, the change files start with the oldest change that the leader has, so that a

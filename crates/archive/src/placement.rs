@@ -1,11 +1,12 @@
 //! Chooses the disks of a group's archive files, and writes to all of them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use groupstore_consensus::RaftGroupId;
-use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
+use groupstore_controller::{ArchiveSpace, ClusterMap, DiskEntry, DiskState};
 use groupstore_rpc::Client;
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_types::{DiskId, Payload};
@@ -21,6 +22,7 @@ use crate::{ArchiveError, Result};
 const MAX_COPY_COUNT: usize = 8;
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 const EXCLUSION_PERIOD: Duration = Duration::from_secs(3);
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk with a smaller share of free space is chosen last.
 const MIN_FREE_PERCENT: u64 = 5;
 
@@ -30,10 +32,26 @@ struct Failure {
     cause: FailureCause,
 }
 
+/// Lasts from a write that a disk has no space for, until the archive is current.
+struct Shortage {
+    started_at: Instant,
+    measure_at: Instant,
+    /// The map's values are too coarse to find the few disks that have space.
+    spaces: BTreeMap<DiskId, ArchiveSpace>,
+    copy_count: usize,
+    /// The consecutive refusals of change files, and of snapshots.
+    refusal_counts: [usize; 2],
+}
+
 pub struct Placement {
     group_id: RaftGroupId,
     /// The latest failed write to each disk, unless a later one has succeeded.
     failures: BTreeMap<DiskId, Failure>,
+    shortage: Option<Shortage>,
+}
+
+fn compute_copy_count(map: &ClusterMap) -> usize {
+    MAX_COPY_COUNT.min(usize::from(map.settings.parity_count) + 1)
 }
 
 fn list_usable_disks(map: &ClusterMap) -> impl Iterator<Item = (&DiskId, &DiskEntry)> {
@@ -44,11 +62,12 @@ fn list_usable_disks(map: &ClusterMap) -> impl Iterator<Item = (&DiskId, &DiskEn
 
 impl Placement {
     pub fn new(group_id: RaftGroupId) -> Self {
-        Self { group_id, failures: BTreeMap::new() }
+        Self { group_id, failures: BTreeMap::new(), shortage: None }
     }
 
     /// Ranks the disks by a hash, so a group keeps its disks, and a lost disk affects few groups.
     /// Those whose write failed come last, by the time of that failure, so retries reach every disk.
+    /// During a shortage, the emptiest disks come first.
     /// Returns fewer than `parity_count + 1` if fewer failure domains work.
     pub fn choose_disks(&self, map: &ClusterMap) -> Vec<DiskId> {
         let mut disks = Vec::from_iter(list_usable_disks(map).filter(|(disk_id, disk)| {
@@ -61,7 +80,10 @@ impl Placement {
         disks.sort_by_cached_key(|(disk_id, DiskEntry { space, .. })| {
             let is_nearly_full = space.free_bytes < space.capacity_bytes / 100 * MIN_FREE_PERCENT;
             let seed = self.group_id.0.into();
+            let space = self.shortage.as_ref().and_then(|shortage| shortage.spaces.get(disk_id));
+            let space = space.filter(|_| !self.has_failure(disk_id, FailureCause::Other));
             (
+                Reverse(space.map(|space| space.free_bytes)),
                 self.failures.get(disk_id).map(|failure| failure.time),
                 is_nearly_full,
                 XxHash3_64::oneshot_with_seed(seed, &disk_id.0.to_le_bytes()),
@@ -69,20 +91,78 @@ impl Placement {
         });
         let mut domains = BTreeSet::new();
         disks.retain(|(_, disk)| domains.insert(map.get_failure_domain(disk)));
-        let copy_count = MAX_COPY_COUNT.min(usize::from(map.settings.parity_count) + 1);
-        disks.into_iter().take(copy_count).map(|(disk_id, _)| *disk_id).collect()
+        disks.into_iter().take(compute_copy_count(map)).map(|(disk_id, _)| *disk_id).collect()
     }
 
-    /// Once the archive is current, old failures must not count toward [`Self::is_out_of_space`].
+    /// Must be called only while the archive is current.
     pub fn remove_expired_failures(&mut self) {
         self.failures.retain(|_, failure| failure.time.elapsed() < EXCLUSION_PERIOD);
+        self.shortage.take_if(|_| self.failures.is_empty());
     }
 
-    /// Whether every disk that could take the archive has refused it for lack of space.
-    pub fn is_out_of_space(&self, map: &ClusterMap) -> bool {
-        let mut disks = list_usable_disks(map).peekable();
-        disks.peek().is_some()
-            && disks.all(|(disk_id, _)| self.has_failure(disk_id, FailureCause::OutOfSpace))
+    /// Each file that has found no space gives the next of its kind one copy less, on the emptiest disks.
+    pub fn limit_copy_count(&self, map: &ClusterMap, is_snapshot: bool) -> usize {
+        let refusal_count = self
+            .shortage
+            .as_ref()
+            .map_or(0, |shortage| shortage.refusal_counts[usize::from(is_snapshot)]);
+        // The first refusal precedes the measurement.
+        compute_copy_count(map).saturating_sub(refusal_count.saturating_sub(1)).max(1)
+    }
+
+    /// Whether not even one copy has found space. The next file then has all its copies again.
+    pub fn take_exhaustion(&mut self, is_snapshot: bool) -> bool {
+        self.shortage.as_mut().is_some_and(|shortage| {
+            let refusal_count = &mut shortage.refusal_counts[usize::from(is_snapshot)];
+            let is_exhausted = *refusal_count > shortage.copy_count;
+            if is_exhausted {
+                *refusal_count = 1;
+            }
+            is_exhausted
+        })
+    }
+
+    pub fn get_shortage_duration(&self) -> Duration {
+        self.shortage.as_ref().map_or(Duration::ZERO, |shortage| shortage.started_at.elapsed())
+    }
+
+    pub fn needs_measurement(&self) -> bool {
+        self.shortage.as_ref().is_some_and(|shortage| shortage.measure_at <= Instant::now())
+    }
+
+    /// Forgets the refusals once the free space has doubled, so that the next file has all its copies.
+    pub fn record_spaces(&mut self, spaces: BTreeMap<DiskId, ArchiveSpace>) {
+        if let Some(shortage) = &mut self.shortage {
+            let sum_free_bytes = |spaces: &BTreeMap<_, ArchiveSpace>| {
+                spaces.values().map(|space| space.free_bytes).sum::<u64>()
+            };
+            if spaces.keys().eq(shortage.spaces.keys())
+                && sum_free_bytes(&spaces) / 2 > sum_free_bytes(&shortage.spaces)
+            {
+                shortage.refusal_counts = [0; 2];
+                self.failures.retain(|_, failure| failure.cause != FailureCause::OutOfSpace);
+            }
+            shortage.spaces = spaces;
+            shortage.measure_at = Instant::now() + MEASUREMENT_INTERVAL;
+        }
+    }
+
+    /// `is_refused` is false once a change or a whole snapshot is stored.
+    fn record_space_result(&mut self, map: &ClusterMap, is_snapshot: bool, is_refused: bool) {
+        if is_refused {
+            let now = Instant::now();
+            self.shortage.get_or_insert_with(|| Shortage {
+                started_at: now,
+                measure_at: now,
+                spaces: BTreeMap::new(),
+                copy_count: compute_copy_count(map),
+                refusal_counts: [0; 2],
+            });
+        }
+        if let Some(shortage) = &mut self.shortage {
+            let refusal_count = &mut shortage.refusal_counts[usize::from(is_snapshot)];
+            *refusal_count = if is_refused { *refusal_count + 1 } else { 0 };
+        }
     }
 
     pub fn has_failure(&self, disk_id: &DiskId, cause: FailureCause) -> bool {
@@ -154,11 +234,13 @@ impl OpenFile {
             async move { self.client.call_with_payload(address, &request, payload, deadline).await }
         });
         let mut result = Ok(());
+        let mut is_refused = false;
         for ((disk_id, disk), response) in disks.iter().zip(join_all(calls).await) {
             let cause = match &response {
                 Ok((Err(error), _)) => error.cause,
                 _ => FailureCause::Other,
             };
+            is_refused |= cause == FailureCause::OutOfSpace;
             result = match response {
                 Ok((Ok(()), _)) => {
                     placement.failures.remove(disk_id);
@@ -169,6 +251,13 @@ impl OpenFile {
             };
             let failure = Failure { time: Instant::now(), incarnation: disk.incarnation, cause };
             placement.failures.insert(*disk_id, failure);
+        }
+        let is_stored = match operation {
+            FileOperation::Append { .. } => !is_partial,
+            operation => matches!(operation, FileOperation::Commit),
+        };
+        if is_refused || (is_stored && result.is_ok()) {
+            placement.record_space_result(map, is_partial, is_refused);
         }
         result
     }

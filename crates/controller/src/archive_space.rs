@@ -3,22 +3,43 @@
 //! Disks free bytes only after the archive has their deletion, so a full cluster can be emptied only
 //! while a snapshot still fits. Gateways therefore limit the shards' commands by that [`SpaceLevel`] too.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use groupstore_consensus::store::SpaceLevel;
 use groupstore_rpc::{Lane, Method};
 use groupstore_runtime::warn_rate_limited;
-use groupstore_types::NodeId;
+use groupstore_types::DiskId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::{ClusterMap, ControllerClient, DiskState};
+use crate::{ClusterMap, ControllerClient, DiskEntry, DiskState};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// One disk's space for the archive.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ArchiveSpace {
+    /// Includes the bytes of partial snapshots and replaced files.
+    pub free_bytes: u64,
+    /// What uploads and repair leave for compaction.
+    pub reserve_bytes: u64,
+    /// What they also leave for a new snapshot of the largest shard on the disk.
+    pub headroom_bytes: u64,
+}
+
+impl ArchiveSpace {
+    /// With the disk's own `headroom_bytes`, this is above `Normal` only after uploads and repair have stopped.
+    fn compute_level(&self, headroom_bytes: u64) -> SpaceLevel {
+        match self.free_bytes.saturating_sub(headroom_bytes) {
+            free_bytes if free_bytes < self.reserve_bytes / 2 => SpaceLevel::Critical,
+            free_bytes if free_bytes < self.reserve_bytes / 4 * 3 => SpaceLevel::Low,
+            _ => SpaceLevel::Normal,
+        }
+    }
+}
 
 /// To a storage node.
 #[derive(Serialize, Deserialize)]
@@ -28,35 +49,46 @@ impl Method for GetArchiveSpace {
     const ID: u16 = 0x0608;
     const LANE: Lane = Lane::Control;
     /// By directory ID. Omits the directories that cannot be measured.
-    type Response = BTreeMap<u64, SpaceLevel>;
+    type Response = BTreeMap<u64, ArchiveSpace>;
+}
+
+fn list_usable_disks(map: &ClusterMap) -> impl Iterator<Item = (&DiskId, &DiskEntry)> {
+    map.disks
+        .iter()
+        .filter(|(_, disk)| disk.state == DiskState::Active && map.is_disk_available(disk))
 }
 
 impl ControllerClient {
-    /// The level of the emptiest usable disk. A disk whose space is unknown refuses no command.
-    async fn fetch_archive_level(&self, map: &ClusterMap) -> SpaceLevel {
-        let disks = map.disks.values();
-        let mut disks = Vec::from_iter(
-            disks.filter(|disk| disk.state == DiskState::Active && map.is_disk_available(disk)),
+    /// Measures the active disks that are up, and omits those that do not answer.
+    pub async fn fetch_archive_spaces(&self, map: &ClusterMap) -> BTreeMap<DiskId, ArchiveSpace> {
+        let addresses = BTreeSet::from_iter(
+            list_usable_disks(map).map(|(_, disk)| &map.nodes[&disk.node_id].address),
         );
-        disks.sort_by_key(|disk| Reverse(disk.space.free_bytes));
-        let mut directory_ids = BTreeMap::<NodeId, Vec<u64>>::new();
-        for disk in &disks {
-            directory_ids.entry(disk.node_id).or_default().push(disk.directory_id);
+        let deadline = Instant::now() + POLL_TIMEOUT;
+        let calls = addresses
+            .into_iter()
+            .map(|address| self.rpc_client().call(address, &GetArchiveSpace, deadline));
+        let spaces = BTreeMap::from_iter(
+            join_all(Vec::from_iter(calls)).await.into_iter().flatten().flatten(),
+        );
+        list_usable_disks(map)
+            .filter_map(|(disk_id, disk)| Some((*disk_id, *spaces.get(&disk.directory_id)?)))
+            .collect()
+    }
+
+    /// The level of the best disk for the largest shard, which may have to move there. A disk whose
+    /// space is unknown refuses no command.
+    async fn fetch_archive_level(&self, map: &ClusterMap) -> SpaceLevel {
+        // The map's values are coarse, but suffice to spare a cluster with much space the requests.
+        if list_usable_disks(map)
+            .any(|(_, disk)| disk.space.free_bytes >= disk.space.capacity_bytes / 2)
+        {
+            return SpaceLevel::Normal;
         }
-        let fetch_level = async |node_id: NodeId| {
-            let deadline = Instant::now() + POLL_TIMEOUT;
-            let address = &map.nodes[&node_id].address;
-            let levels = self.rpc_client().call(address, &GetArchiveSpace, deadline).await.ok()?;
-            directory_ids[&node_id].iter().map(|id| levels.get(id).copied()).min()?
-        };
-        // One request suffices unless the cluster is full.
-        match disks.first() {
-            Some(disk) if fetch_level(disk.node_id).await > Some(SpaceLevel::Normal) => {
-                let levels = join_all(directory_ids.keys().copied().map(&fetch_level)).await;
-                levels.into_iter().min().flatten().unwrap_or_default()
-            }
-            _ => SpaceLevel::Normal,
-        }
+        let spaces = self.fetch_archive_spaces(map).await;
+        let headroom_bytes = spaces.values().map(|space| space.headroom_bytes).max().unwrap_or(0);
+        let find_level = |(disk_id, _)| Some(spaces.get(disk_id)?.compute_level(headroom_bytes));
+        list_usable_disks(map).map(find_level).min().flatten().unwrap_or_default()
     }
 
     pub(crate) async fn track_archive_space(self) {

@@ -25,7 +25,7 @@ mod state_machine;
 #[cfg(test)]
 mod tests;
 
-pub use archive_space::GetArchiveSpace;
+pub use archive_space::{ArchiveSpace, GetArchiveSpace};
 pub use bootstrap::{BootstrapError, announce_index_addresses, initialize_cluster};
 pub use client::{ControllerClient, ControllerError, MapWatch, retry_until_available};
 pub use disk_locations::{DiskLocation, DiskLocations};

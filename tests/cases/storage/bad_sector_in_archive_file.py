@@ -11,7 +11,7 @@ import shutil
 import time
 
 from bad_sectors import BadSectorDisk
-from recovery_cluster import IS_CONTROL, Cluster, put_objects, retry_request, run_case
+from recovery_cluster import IS_CONTROL, Cluster, put_objects, retry_request, run_case, wait_until
 
 
 def find_violation():
@@ -23,8 +23,11 @@ def find_violation():
         stack.callback(lambda: cluster.stop_nodes(*cluster.processes))
         client = cluster.create_cluster()
         retry_request(lambda: client.create_bucket(Bucket="photos"))
-        put_objects(client, "photos", {f"first/{number}": os.urandom(100) for number in range(40)})
+        # The snapshots of the cluster's start would replace the change file.
         time.sleep(8)
+        put_objects(client, "photos", {f"first/{number}": os.urandom(100) for number in range(40)})
+        time.sleep(3)
+        wait_until(lambda: list(disk.mount_point.glob("index-0001-changes-*")))
         if not IS_CONTROL:
             files = disk.mount_point.glob("index-0001-changes-*")
             disk.damage_file(max(files, key=lambda path: path.stat().st_mtime), 0.999)

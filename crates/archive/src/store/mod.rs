@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::space::{ArchiveSpace, ArchiveUsage, HeadroomError};
+use self::space::{ArchiveUsage, HeadroomError, SpaceMeasurement};
 use crate::file::{ArchiveFile, FileName, read_file_lengths};
 use crate::floor::read_floor;
 use crate::journal::{Change, Entry, Journal, JournalOverlay, MAX_ENTRY_BYTES, MAX_QUEUED_CHANGES};
@@ -189,9 +189,9 @@ impl Directory {
         self.load_contents().await?.journal.sync_file(file).await
     }
 
-    async fn measure_space(&self) -> io::Result<ArchiveSpace> {
+    async fn measure_space(&self) -> io::Result<SpaceMeasurement> {
         let space = self.disk.get_space().await?;
-        Ok(ArchiveSpace::new(space, self.reserve_bytes, *self.usage.lock()))
+        Ok(SpaceMeasurement::new(space, self.reserve_bytes, *self.usage.lock()))
     }
 
     fn update_usage(&self, lengths: &BTreeMap<FileName, u64>) {
@@ -341,7 +341,7 @@ impl ArchiveStore {
         self.add_read_handlers(router, true);
         router.add_async_handler(self, |store, request: Request<GetArchiveSpace>| async move {
             let spaces = store.read_directories(request.deadline, Directory::measure_space).await;
-            spaces.into_iter().map(|(id, space)| (id, space.get_level())).collect()
+            spaces.into_iter().map(|(id, space)| (id, space.create_report())).collect()
         });
         router.add_async_handler(self, |store, request: Request<ChangeFile>| async move {
             let ChangeFile { directory_id, name, operation } = request.message;

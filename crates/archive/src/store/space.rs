@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
 use groupstore_commit_log::DiskSpace;
-use groupstore_consensus::store::SpaceLevel;
+use groupstore_controller::ArchiveSpace;
 
 use crate::file::{FileKind, FileName};
 use crate::journal::MAX_ENTRY_BYTES;
@@ -48,7 +48,7 @@ impl ArchiveUsage {
     }
 }
 
-pub struct ArchiveSpace {
+pub struct SpaceMeasurement {
     available_bytes: u64,
     /// The available bytes once the transient files are removed.
     lasting_bytes: u64,
@@ -56,7 +56,7 @@ pub struct ArchiveSpace {
     headroom_bytes: u64,
 }
 
-impl ArchiveSpace {
+impl SpaceMeasurement {
     pub fn new(space: DiskSpace, max_reserve_bytes: u64, usage: ArchiveUsage) -> Self {
         Self {
             available_bytes: space.available_bytes,
@@ -66,13 +66,9 @@ impl ArchiveSpace {
         }
     }
 
-    /// Is above `Normal` only after uploads and repair have stopped.
-    pub fn get_level(&self) -> SpaceLevel {
-        match self.lasting_bytes.saturating_sub(self.headroom_bytes) {
-            free_bytes if free_bytes < self.reserve_bytes / 2 => SpaceLevel::Critical,
-            free_bytes if free_bytes < self.reserve_bytes / 4 * 3 => SpaceLevel::Low,
-            _ => SpaceLevel::Normal,
-        }
+    pub fn create_report(&self) -> ArchiveSpace {
+        let Self { lasting_bytes, reserve_bytes, headroom_bytes, .. } = *self;
+        ArchiveSpace { free_bytes: lasting_bytes, reserve_bytes, headroom_bytes }
     }
 
     /// Only the longest partial snapshot, and the changes that a snapshot needs, may enter the headroom.

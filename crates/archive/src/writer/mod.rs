@@ -7,6 +7,7 @@ mod audit;
 mod copies;
 mod handle;
 mod rollback;
+mod shortage;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -165,9 +166,6 @@ impl Writer {
                 Err(ArchiveError::Superseded) => false,
                 Err(_) => has_resumed,
             };
-            if result.is_err() && has_resumed && writer.placement.is_out_of_space(&map) {
-                writer.handle_lack_of_space();
-            }
             writer.publish_progress(&map, has_resumed);
             match result {
                 Ok(next_step_at) => {
@@ -265,22 +263,6 @@ impl Writer {
         self.start_chain(Chain { is_disposable, ..Chain::new(applied_index) });
     }
 
-    /// Changes that lack a snapshot must not take the space that it needs.
-    fn handle_lack_of_space(&mut self) {
-        if self.chain.is_disposable
-            && let Some(first) = self.chain.change_files.first()
-        {
-            let last_number = FileNumber { term: self.term, sequence: self.last_sequence };
-            // The first file stays, and shows a restore that the gap before it is no damage.
-            let second_number = FileNumber { sequence: first.number.sequence + 1, ..first.number };
-            let first_number =
-                self.discarded_files.take().map_or(second_number, |old| *old.start());
-            self.discarded_files = Some(first_number..=last_number);
-            self.audited_disks = None;
-            self.skip_changes();
-        }
-    }
-
     fn abandon_snapshot(&mut self) {
         if self.new_snapshot.take().is_some() {
             self.abandoned_snapshot_count += 1;
@@ -290,6 +272,7 @@ impl Writer {
 
     /// Returns the time of the next step.
     async fn run_step(&mut self, map: &ClusterMap) -> Result<Instant> {
+        self.handle_shortage(map).await;
         let snapshot_end_index = (self.new_snapshot.as_ref())
             .filter(|snapshot| snapshot.next_key.is_none())
             .map_or(0, |snapshot| snapshot.end.index);
@@ -361,7 +344,8 @@ impl Writer {
     }
 
     fn create_file(&mut self, map: &ClusterMap, kind: FileKind) -> Result<OpenFile> {
-        let disk_ids = self.placement.choose_disks(map);
+        let mut disk_ids = self.placement.choose_disks(map);
+        disk_ids.truncate(self.placement.limit_copy_count(map, kind == FileKind::Snapshot));
         if disk_ids.is_empty() {
             return Err(ArchiveError::NoDisk);
         }
