@@ -109,12 +109,12 @@ class SiteProxy(ThreadingHTTPServer):
         self.inspect_request = inspect_request
 
     @contextmanager
-    def delay_requests(self, method):
+    def delay_requests(self, method, path_part=""):
         """Delays such requests until the block ends. Yields the list of those that have arrived."""
         is_released, requests = threading.Event(), []
 
         def delay_request(request):
-            if request.method == method:
+            if request.method == method and path_part in request.path:
                 requests.append(request)
                 is_released.wait()
 

@@ -2,7 +2,8 @@
 
 import pytest
 from minio_server import MinioServer
-from replicated_bucket import replicate_through_proxy, wait_for_recheck
+from replicated_bucket import Replication, replicate_through_proxy, wait_for_recheck
+from site_proxy import SiteProxy
 
 from file_search import create_marker, list_files_with
 from local_cluster import wait_until
@@ -128,3 +129,17 @@ def test_an_erasure_waits_for_a_key_that_a_remaining_object_hides(proxied):
     client = replication.destination_client
     with pytest.raises(client.exceptions.NoSuchKey):
         client.get_object(Bucket=bucket, Key="photo/thumbnail")
+
+
+def test_a_late_put_is_undone_after_its_buckets_deletion(cluster, minio):
+    with SiteProxy(minio.url) as proxy:
+        replication = Replication(cluster, minio, proxy.url).start()
+        put_and_delete(replication, proxy, "PUT", "photo")
+        # A gateway removes all finished subscriptions of deleted buckets in one round.
+        finished = Replication(cluster, minio).start()
+        for bucket in [replication.bucket, finished.bucket]:
+            replication.source_client.delete_bucket(Bucket=bucket)
+        wait_until(lambda: finished.bucket not in cluster.run("admin", "list-targets").stdout)
+        release_request(proxy)
+        wait_until(lambda: list_target_keys(replication) == [])
+        cluster.read_json("admin", "delete-target", replication.target)

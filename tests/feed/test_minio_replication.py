@@ -97,3 +97,18 @@ def test_an_object_with_many_metadata_entries_is_compared_and_deleted(replicatio
     replication.delete_object("photo")
     replication.wait_until_caught_up()
     assert list_keys(replication.destination_client, replication.bucket) == ["other"]
+
+
+def test_a_directory_key_is_compared_with_sse_s3(replication):
+    rule = {"ApplyServerSideEncryptionByDefault": {"SSEAlgorithm": "AES256"}}
+    replication.destination_client.put_bucket_encryption(
+        Bucket=replication.bucket, ServerSideEncryptionConfiguration={"Rules": [rule]}
+    )
+    replication.put_object("directory/")
+    replication.wait_until_caught_up()
+    assert replication.list_differences("--metadata") == {}
+    replication.put_object("directory/", Metadata={"album": "new"})
+    replication.wait_until_caught_up()
+    assert replication.list_differences("--metadata") == {}
+    replication.delete_object("directory/")
+    assert replication.check_convergence() == {}

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from feed_cluster import FeedCluster
-from replicated_bucket import Replication, replicate_through_proxy
+from replicated_bucket import Replication, TwoSites, replicate_through_proxy
 from site_proxy import Refusal, SiteProxy
 
 from local_cluster import wait_until
@@ -93,3 +93,34 @@ def test_an_outage_makes_no_dead_letters(primary, secondary):
             list(pool.map(replication.put_object, REFUSED_KEYS))
         feed = primary.wait_for_feed(replication.bucket, lambda x: x["lag_seconds"] > 3)
         assert "403" in feed["error"] and feed["dead_letter_count"] == 0
+
+
+def test_a_resync_keeps_the_dead_letters_of_deletions_that_older_writes_followed(
+    tmp_path, secondary
+):
+    """A shard retries 32 dead letters at a time, so the other keys' tasks start without theirs."""
+    keys = [f"photo-{number}" for number in range(80)]
+    with (
+        FeedCluster(tmp_path, "--shards=1") as source,
+        replicate_through_proxy(source, secondary) as (forward, forward_proxy),
+        SiteProxy(source.manifest["endpoints"][0]) as backward_proxy,
+    ):
+        backward = Replication(secondary, source, backward_proxy.url, forward.bucket).start()
+        sites = TwoSites(forward, forward_proxy, backward, backward_proxy)
+        for key in keys:
+            forward.put_object(key, b"original")
+        sites.check_convergence()
+        backward_proxy.is_partitioned = True
+        forward_proxy.refuse_requests(["DELETE"], "", Refusal(403, "AccessDenied"))
+        for key in keys:
+            backward.put_object(key, b"edited")
+        for key in keys:
+            forward.delete_object(key)
+        source.wait_for_feed(forward.bucket, lambda feed: feed["dead_letter_count"] == len(keys))
+        with forward_proxy.delay_requests("HEAD", "photo-"):
+            backward_proxy.is_partitioned = False
+            backward.wait_until_caught_up()
+            forward.start("--resync")
+            source.wait_for_feed(forward.bucket, lambda feed: feed["is_scanning"])
+        source.run("admin", "retry-dead-letters", forward.bucket, "--target", forward.target)
+        assert sites.check_convergence() == {}

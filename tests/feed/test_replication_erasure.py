@@ -1,5 +1,8 @@
 """An erasure removes the names of pending deletions, which still reach the target."""
 
+import threading
+import time
+
 import pytest
 from feed_cluster import FeedCluster
 from replicated_bucket import Replication, replicate_through_proxy
@@ -113,3 +116,34 @@ def test_an_erasure_wins_over_the_earlier_changes_of_the_other_site(sites):
     backward.wait_until_caught_up()
     sites.forward_proxy.is_partitioned = False
     assert sites.check_convergence() == {"alice/later": b"later"}
+
+
+def test_an_upload_that_ends_after_its_keys_erasure_is_deleted(source, secondary):
+    with replicate_through_proxy(source, secondary, hides_groupstore=True) as (replication, proxy):
+        is_upload_released, is_backlog_released, paths = threading.Event(), threading.Event(), []
+
+        def delay_request(request):
+            if "dave" in request.path:
+                is_backlog_released.wait()
+            elif request.method == "PUT":
+                paths.append(request.path)
+                is_upload_released.wait()
+
+        proxy.inspect_request = delay_request
+        try:
+            replication.put_object("alice/photo")
+            wait_until(lambda: paths)
+            # The backlog keeps the deletion in the feed, also after the upload has left the window.
+            for number in range(MAX_TASK_COUNT + 8):
+                replication.put_object(f"dave/{number}")
+            replication.delete_object("alice/photo")
+            # Last-Modified has whole seconds.
+            time.sleep(1)
+            is_upload_released.set()
+            wait_until(lambda: ("PUT", paths[0]) in proxy.forwarded_requests)
+            erase_prefix(replication, "alice/")
+        finally:
+            is_upload_released.set()
+            is_backlog_released.set()
+        replication.wait_until_caught_up()
+        assert replication.list_differences() == {}

@@ -221,6 +221,22 @@ def test_the_deletion_of_an_unreadable_key_reaches_the_target(tmp_path, secondar
         assert replication.check_convergence() == {}
 
 
+def test_an_erasure_of_unreadable_keys_reaches_the_target(tmp_path, secondary):
+    with FeedCluster(tmp_path) as source:
+        replication, generator = Replication(source, secondary).start(), random.Random(1)
+        keys = [f"{user}/{number}" for number in range(10) for user in ["alice", "dave"]]
+        for key in keys:
+            replication.put_object(key, generator.randbytes(60_000))
+        replication.wait_until_caught_up()
+        corrupt_storage_files(source)
+        result = source.run("admin", "remove-unreadable", "--read-data", "--accept-data-loss")
+        assert result.returncode == 0, result.stderr
+        assert {key.split("/")[0] for key in replication.list_differences()} == {"alice", "dave"}
+        source.read_json("admin", "erase", f"{replication.bucket}/alice/")
+        replication.wait_until_caught_up()
+        assert list_keys(replication.destination_client, replication.bucket) == keys[1::2]
+
+
 @pytest.mark.parametrize("attributes", [{"Metadata": {"owner": "other"}}, {"Tagging": "a=b"}])
 def test_a_recheck_keeps_the_bytes_of_a_late_write_with_other_attributes(
     primary, secondary, attributes

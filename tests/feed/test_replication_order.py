@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from replicated_bucket import Replication
+from replicated_bucket import Replication, replicate_through_proxy
 from site_proxy import Refusal, SiteProxy
 
 from local_cluster import wait_until
@@ -273,3 +273,23 @@ def test_a_restarted_replication_keeps_the_pending_metadata_of_the_other_site(si
     sites.backward_proxy.is_partitioned = False
     sites.check_convergence()
     assert forward.source_client.head_object(**target)["Metadata"] == {"state": "new"}
+
+
+class RevivedObjectError(AssertionError):
+    """The known issue itself, and no failure of a test's set-up."""
+
+
+@pytest.mark.xfail(raises=RevivedObjectError, strict=True, reason="known issue")
+def test_a_write_of_a_stopped_replication_cannot_follow_the_next_one(primary, secondary):
+    with replicate_through_proxy(primary, secondary) as (replication, proxy):
+        proxy.hold_next("PUT", is_silent=True)
+        replication.put_object("photo")
+        wait_until(lambda: proxy.held_request)
+        replication.delete_object("photo")
+        primary.read_json(
+            "admin", "stop-replication", replication.bucket, "--target", replication.target
+        )
+        replication.start("--resync").wait_until_caught_up()
+        proxy.forward_request(proxy.held_request)
+        if list_keys(replication.destination_client, replication.bucket):
+            raise RevivedObjectError("the delayed PUT has created the deleted key")

@@ -92,6 +92,24 @@ pub async fn find_dead_letter(
 }
 
 impl Consumer {
+    /// Returns what [`DeadLetters::add_key`] has added for `key`, also if it is not saved yet.
+    pub async fn find_latest_letter(&self, key: &str) -> Option<DeadLetter> {
+        let DeadLetters { queue, unsaved_changes, may_exist, .. } = &self.dead_letters;
+        for change in unsaved_changes.iter().rev() {
+            match change {
+                DeadLetterChange::Put(letter) if letter.id.key == key => {
+                    return Some(letter.clone());
+                }
+                DeadLetterChange::Remove(id) if id.key == key => return None,
+                _ => {}
+            }
+        }
+        if !may_exist {
+            return None;
+        }
+        find_dead_letter(self.objects.index(), self.shard_id, *queue, key).await
+    }
+
     /// Returns the next dead letters of the running pass, and none between two passes.
     pub async fn read_due_dead_letters(&mut self, max_count: usize) -> Vec<DeadLetter> {
         let letters = &mut self.dead_letters;

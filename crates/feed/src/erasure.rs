@@ -15,7 +15,7 @@ use groupstore_index::erasure::PrefixSet;
 use groupstore_index::feed::{
     Action, BucketFeed, Checkpoint, ConsumerReport, ConsumerRequest, Cursor, DeadLetter,
     DeadLetterChange, ErasedEntries, ErasedKey, FindErasedEntries, GetCheckpoint, GetErasedKey,
-    KeyDigest, ListFeeds, ReadFeed, SavedConsumer, Sequence,
+    HasLosses, KeyDigest, ListFeeds, ReadFeed, SavedConsumer, Sequence,
 };
 use groupstore_index::protocol::{Outcome, Receipt, Rejection};
 use groupstore_index::queries::GetVersion;
@@ -74,6 +74,16 @@ pub fn compute_write_digest(
     compute_record_digest(index, "write", object, &write)
 }
 
+/// Its record has the time at which `prefix` was erased, if its shard had a lost object then.
+pub fn compute_prefix_digest(index: &IndexClient, bucket_id: BucketId, prefix: &str) -> KeyDigest {
+    compute_record_digest(index, "prefix", &ObjectKey { bucket_id, key: prefix.into() }, &())
+}
+
+/// Has a record once an erasure has recorded a late write in the shard.
+fn compute_late_writes_digest(index: &IndexClient, bucket_id: BucketId) -> KeyDigest {
+    compute_record_digest(index, "late writes", &ObjectKey { bucket_id, key: String::new() }, &())
+}
+
 /// Has a record once the consumer has found that its target is no groupstore.
 pub fn compute_other_store_digest(index: &IndexClient, subscription: &Subscription) -> KeyDigest {
     let object = ObjectKey { bucket_id: subscription.bucket_id, key: String::new() };
@@ -115,6 +125,31 @@ impl Subscriptions {
             try_join_all(erasures.into_iter().map(|erasure| erasure.run(wait_deadline))).await
         });
         Ok(try_join_all(erasures).await?.into_iter().flatten().flatten().collect())
+    }
+
+    /// Whether the target of `subscription` is still being checked for a late write.
+    pub(crate) async fn has_late_writes(
+        &self,
+        subscription: &Subscription,
+    ) -> Result<bool, ExecuteError> {
+        let Subscription { bucket_id, id: consumer_id, .. } = *subscription;
+        let checks = self.index.list_shards().map(|shard_id| async move {
+            let query = GetCheckpoint { bucket_id, consumer_id };
+            let saved = self.index.query(shard_id, query, self.compute_deadline()).await?;
+            let Some(state) = saved.as_ref().and_then(decode_replication_state) else {
+                return Ok(false);
+            };
+            if state.has_rechecks() || state.deferred.sweep_due_unix_ms.is_none() {
+                return Ok(state.has_rechecks());
+            }
+            let query = GetErasedKey {
+                bucket_id,
+                digests: vec![compute_late_writes_digest(&self.index, bucket_id)],
+            };
+            let record = self.index.query(shard_id, query, self.compute_deadline()).await?;
+            Ok::<_, ExecuteError>(record.is_some())
+        });
+        Ok(try_join_all(checks).await?.contains(&true))
     }
 
     /// Removes the entries that no reader needs. Returns the buckets whose feeds still name a key
@@ -164,6 +199,7 @@ impl ShardErasure<'_> {
             }
             _ = self.run_action(Action::EraseEntries { sequences: page.sequences }).await?;
         }
+        self.record_prefixes().await?;
         // Only now can no consumer turn one of those entries into a task or a dead letter.
         for subscription in self.list_subscriptions() {
             if self.erase_pending_keys(subscription).await? {
@@ -263,6 +299,34 @@ impl ShardErasure<'_> {
         Ok(())
     }
 
+    /// A key that was removed as unreadable has neither a name nor a deletion here, but a target has
+    /// its copy. A sweep finds it by these records.
+    async fn record_prefixes(&self) -> Result<(), ExecuteError> {
+        let Self { client, shard_id, bucket_id, prefixes, .. } = *self;
+        let replications = Vec::from_iter(self.list_subscriptions().filter(|subscription| {
+            matches!(&subscription.kind, SubscriptionKind::Replication(x) if x.replicates_deletions)
+        }));
+        if replications.is_empty()
+            || !client
+                .index
+                .query(shard_id, HasLosses(bucket_id), client.compute_deadline())
+                .await?
+        {
+            return Ok(());
+        }
+        let now_unix_ms = client.controller.rpc_client().environment().system.get_unix_time_ms();
+        let keys = prefixes.as_slice().iter().map(|prefix| ErasedKey {
+            digest: compute_prefix_digest(&client.index, bucket_id, prefix),
+            deleted_unix_ms: now_unix_ms,
+        });
+        _ = self.run_action(Action::RetainErasedKeys { keys: keys.collect() }).await?;
+        for &Subscription { id: consumer_id, .. } in replications {
+            let requests = vec![ConsumerRequest::ReportErasure];
+            _ = self.run_action(Action::AppendRequests { consumer_id, requests }).await?;
+        }
+        Ok(())
+    }
+
     /// Whether the target may be MinIO, and one of `keys` continues an existing key after a `/`.
     async fn has_unlisted_key(
         &self,
@@ -276,7 +340,7 @@ impl ShardErasure<'_> {
         let parents = BTreeSet::from_iter(keys.flat_map(list_parents).filter(|x| !x.is_empty()));
         let query = GetErasedKey {
             bucket_id,
-            digest: compute_other_store_digest(&client.index, subscription),
+            digests: vec![compute_other_store_digest(&client.index, subscription)],
         };
         if parents.is_empty()
             || client.index.query(shard_id, query, client.compute_deadline()).await?.is_none()
@@ -306,6 +370,10 @@ impl ShardErasure<'_> {
                 digest: compute_write_digest(&client.index, &object, write),
                 deleted_unix_ms: now_unix_ms + MAX_REQUEST_AGE_MS,
             }));
+        }
+        if !keys.is_empty() {
+            let digest = compute_late_writes_digest(&client.index, bucket_id);
+            keys.push(ErasedKey { digest, deleted_unix_ms: 0 });
         }
         for keys in keys.chunks(MAX_RECORDS_PER_COMMAND) {
             _ = self.run_action(Action::RetainErasedKeys { keys: keys.into() }).await?;

@@ -362,7 +362,8 @@ impl Context {
         Ok(())
     }
 
-    /// The subscriptions of a deleted bucket remain until they have delivered its last changes.
+    /// The subscriptions of a deleted bucket remain until they have delivered its last changes, and
+    /// have checked for its late writes.
     async fn remove_finished_subscriptions(
         &self,
     ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
@@ -373,11 +374,21 @@ impl Context {
         let buckets = Catalog::new(self.worker.controller.clone())
             .list_buckets(&RequestContext::start_now())
             .await?;
-        settings.subscriptions.retain(|x| buckets.iter().all(|bucket| bucket.id != x.bucket_id));
+        let is_deleted =
+            |x: &mut Subscription| buckets.iter().all(|bucket| bucket.id != x.bucket_id);
+        let deleted = settings.subscriptions.extract_if(.., is_deleted).collect();
+        let remaining = std::mem::replace(&mut settings.subscriptions, deleted);
         let statuses =
             fetch_statuses(&self.subscriptions.index, &settings, create_deadline()).await;
         for (subscription, status) in settings.subscriptions.iter().zip(statuses) {
-            if status.is_caught_up {
+            // A recheck could take the copy of a re-created bucket for a late write.
+            let has_successor = remaining.iter().any(|other| {
+                other.bucket_name == subscription.bucket_name
+                    && other.target_name == subscription.target_name
+            });
+            if status.is_caught_up
+                && (has_successor || !self.subscriptions.has_late_writes(subscription).await?)
+            {
                 self.subscriptions.remove_subscription(subscription).await?;
             }
         }

@@ -222,7 +222,7 @@ fn a_scan_keeps_the_copies_of_objects_that_format_4_removed_without_a_record() -
             objects.extend(copies.clone());
             copies
         };
-        let consumer_id = install_format_4_checkpoint(&mut world)?;
+        let consumer_id = install_format_4_checkpoint(&mut world, &[0; 7])?;
         // The first one starts before the target's first listing has ended.
         for _ in 0..2 {
             for shard_id in [ShardId(0), ShardId(1)] {
@@ -251,8 +251,26 @@ fn a_scan_keeps_the_copies_of_objects_that_format_4_removed_without_a_record() -
     Ok(())
 }
 
-/// Gives the replication the idle state of format 4 in shard 0, and returns its ID.
-fn install_format_4_checkpoint(world: &mut World) -> anyhow::Result<ConsumerId> {
+/// Format 4 did not store what it had sent, and another writer's object must not be deleted.
+#[test]
+#[should_panic = "known issue: the late write remains"]
+fn a_late_write_of_format_4_is_undone_at_another_store() {
+    let mut world = start_cluster_with_target(1, true).unwrap();
+    let late_object = overwrite_at_target(&mut world).unwrap();
+    world.targets.state.lock().objects.insert("r".into(), late_object);
+    // No task, scan or sweep, and a recheck of the key `r` that is due.
+    install_format_4_checkpoint(&mut world, &[0, 0, 0, 1, 1, b'r', 0, 0, 0]).unwrap();
+    write_key(&mut world, "next", VersionedAction::Put("body".into())).unwrap();
+    world.run_for(CATCH_UP_DURATION).unwrap();
+    world.call_gateway(Gateway::check_subscriptions).unwrap();
+    assert!(
+        !world.targets.state.lock().objects.contains_key("r"),
+        "known issue: the late write remains"
+    );
+}
+
+/// Gives the replication `state` of format 4 in shard 0, and returns its ID.
+fn install_format_4_checkpoint(world: &mut World, state: &[u8]) -> anyhow::Result<ConsumerId> {
     let (consumer_id, saved) = world.call_gateway(|gateway| async move {
         let settings = gateway.create_subscriptions().fetch_settings().await?;
         let subscription = settings.subscriptions.iter().find(|x| x.target_name == "site");
@@ -262,7 +280,7 @@ fn install_format_4_checkpoint(world: &mut World) -> anyhow::Result<ConsumerId> 
         Ok((consumer_id, saved.context("the shard has no consumer")?))
     })?;
     let expected_token = saved.checkpoint.token;
-    let state = [&b"\xff\xff\x04"[..], &[0; 7]].concat();
+    let state = [&b"\xff\xff\x04"[..], state].concat();
     let checkpoint = Checkpoint { token: !expected_token, state, ..saved.checkpoint };
     let cursor = Cursor { consumer_id, position: saved.position };
     run_action(world, ShardId(0), Action::SaveCheckpoint { cursor, expected_token, checkpoint })?;

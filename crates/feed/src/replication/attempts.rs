@@ -3,8 +3,10 @@
 //! Invariant: while the target's bucket answers, at most [`MAX_FAILING_TASK_COUNT`] failing tasks
 //! stay in the window. Every other one becomes a dead letter, which is retried without a time limit.
 
+use std::iter;
 use std::time::Duration;
 
+use futures::future::join_all;
 use groupstore_runtime::metrics::{get_event_counter, get_stage_histogram};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::codec;
@@ -15,8 +17,7 @@ use super::object::{Attempt, AttemptFailure, AttemptResult, FailureScope};
 use super::recheck::SentWrite;
 use super::state::{Failure, Phase, Successor, Suspicion, Task};
 use super::{MAX_SCAN_TASK_COUNT, MAX_TASK_COUNT, Replicator};
-use crate::consumer::{Consumer, compute_backoff};
-use crate::dead_letters::find_dead_letter;
+use crate::consumer::compute_backoff;
 
 /// How often a failing target gets another attempt.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -76,7 +77,27 @@ impl Replicator {
         }
     }
 
-    pub(super) async fn finish_attempt(&mut self, key: String, result: AttemptResult) {
+    async fn find_letter_cause(&self, key: &str) -> Option<Cause> {
+        let letter = self.consumer.find_latest_letter(key).await?;
+        codec::decode(&letter.payload).ok()
+    }
+
+    pub(super) async fn finish_attempts(&mut self) {
+        let results = iter::from_fn(|| self.attempts.try_join_next());
+        let results = Vec::from_iter(results.map(|x| x.expect("a panic aborts the process")));
+        let letter_causes =
+            join_all(results.iter().map(|(key, _)| self.find_letter_cause(key))).await;
+        for ((key, result), letter_cause) in results.into_iter().zip(letter_causes) {
+            self.finish_attempt(key, result, letter_cause).await;
+        }
+    }
+
+    async fn finish_attempt(
+        &mut self,
+        key: String,
+        result: AttemptResult,
+        letter_cause: Option<Cause>,
+    ) {
         let mut task = self.state.tasks.remove(&key).expect("a running task stays in the window");
         let successor = task.successor.take();
         let is_uncertain = matches!(&result, AttemptResult::Failed(x) if x.is_write_uncertain);
@@ -85,11 +106,15 @@ impl Replicator {
             false => self.state.sent_writes.remove(&key),
         };
         match result {
+            AttemptResult::AppliedLate => {
+                self.add_recheck(&key, sent_write);
+                self.continue_task(key, task).await
+            }
             AttemptResult::Done | AttemptResult::Ignored if task.has_dead_letter => {
-                self.complete_task(key, task, successor)
+                self.complete_task(key, task, successor, letter_cause)
             }
             AttemptResult::Done if task.cause.has_change() => {
-                self.complete_task(key, task, successor)
+                self.complete_task(key, task, successor, letter_cause)
             }
             // A dead letter of the key stays, because its own cause may still ask for a write.
             AttemptResult::Done | AttemptResult::Ignored => self.close_task(key, task, successor),
@@ -97,7 +122,7 @@ impl Replicator {
                 warn_rate_limited!(key, reason, "an object is not replicated");
                 self.count_skip(reason);
                 match task.has_dead_letter || task.cause.has_change() {
-                    true => self.complete_task(key, task, successor),
+                    true => self.complete_task(key, task, successor, letter_cause),
                     false => self.close_task(key, task, successor),
                 }
             }
@@ -128,7 +153,20 @@ impl Replicator {
         }
     }
 
-    fn complete_task(&mut self, key: String, task: Task, successor: Option<Successor>) {
+    /// Removes the key's dead letter, once an attempt has had its cause.
+    fn complete_task(
+        &mut self,
+        key: String,
+        task: Task,
+        successor: Option<Successor>,
+        letter_cause: Option<Cause>,
+    ) {
+        if let Some(cause) = letter_cause.map(|x| x.merge(task.cause)).filter(|x| *x != task.cause)
+        {
+            self.close_task(key.clone(), task, successor);
+            self.add_task(key, cause, None).has_dead_letter = true;
+            return;
+        }
         if task.has_dead_letter
             && let Some(Successor { pending_since_unix_ms: None }) = successor
         {
@@ -167,11 +205,7 @@ impl Replicator {
             }
             let unix_ms = task.pending_since_unix_ms.unwrap_or_else(|| self.get_unix_time_ms());
             // The new dead letter replaces the key's stored one, whose change is still owed.
-            let Consumer { objects, shard_id, dead_letters, .. } = &self.consumer;
-            let stored =
-                find_dead_letter(objects.index(), *shard_id, dead_letters.queue, &key).await;
-            let stored_cause =
-                stored.and_then(|letter| codec::decode::<Cause>(&letter.payload).ok());
+            let stored_cause = self.find_letter_cause(&key).await;
             let payload = codec::encode(&stored_cause.map_or(task.cause, |x| x.merge(task.cause)));
             return self.consumer.dead_letters.add_key(&key, failure.description, unix_ms, payload);
         }

@@ -26,6 +26,12 @@ pub struct DeferredRechecks {
     pub sweep_due_unix_ms: Option<u64>,
 }
 
+impl DeferredRechecks {
+    pub fn is_empty(&self) -> bool {
+        self.next_due_unix_ms.is_none() && self.due_writes.is_empty()
+    }
+}
+
 /// The payload of a row, whose ID and time are those at which it is due.
 #[derive(Serialize, Deserialize)]
 struct DeferredRecheck {

@@ -20,6 +20,10 @@ impl Replication {
         compute_digest(&(self.subscription.site_id, key))
     }
 
+    pub(super) fn has_own_marker(&self, key: &str, remote: &RemoteObject) -> bool {
+        remote.marker == RemoteMarker::Present(self.compute_marker(key))
+    }
+
     /// Returns `None` if the metadata of `value` leaves no room for a marker.
     pub(super) fn select_marker(&self, key: &str, value: &ObjectValue) -> Option<u64> {
         let metadata =
@@ -42,7 +46,7 @@ impl Replication {
         }
         let marked_states: &[bool] = match remote.marker {
             RemoteMarker::Unknown => &[false, true],
-            RemoteMarker::Present(marker) if marker == self.compute_marker(key) => &[true],
+            _ if self.has_own_marker(key, remote) => &[true],
             RemoteMarker::Present(_) | RemoteMarker::Absent => &[false],
         };
         let etag = remote.plain_etag.as_deref().expect("the caller has resolved it");
@@ -65,8 +69,7 @@ impl Replication {
             return Ok(is_erased || late_writes.contains(&SentWrite::Deletion));
         };
         let has_other_bytes = row.is_none_or(|row| !remote.matches_body(&row.value));
-        let has_own_marker =
-            remote.marker == RemoteMarker::Present(self.compute_marker(&object.key));
+        let has_own_marker = self.has_own_marker(&object.key, remote);
         let etag_digest = remote.plain_etag.as_ref().map(compute_digest);
         let has_etag = |write: &SentWrite| match *write {
             SentWrite::Object { etag, .. } => remote.has_plain_etag(etag),
@@ -84,7 +87,7 @@ impl Replication {
             }
             if is_erased {
                 let digest = compute_write_digest(self.objects.index(), object, write);
-                if self.find_record(object, digest).await? >= Some(remote.modified_unix_ms) {
+                if self.find_record(object, vec![digest]).await? >= Some(remote.modified_unix_ms) {
                     return Ok(true);
                 }
             }

@@ -98,7 +98,7 @@ impl Replication {
         if saved.is_none_or(|saved| State::decode(&saved.checkpoint.state).needs_loss_audit) {
             return Ok(true);
         }
-        let record = self.find_record(object, self.compute_loss_digest(object, row)).await?;
+        let record = self.find_record(object, vec![self.compute_loss_digest(object, row)]).await?;
         Ok(record >= Some(remote.modified_unix_ms))
     }
 

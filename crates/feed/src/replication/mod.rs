@@ -106,10 +106,7 @@ pub async fn replicate_shard(
 
 impl Replicator {
     async fn run_round(&mut self) -> Result<(), OwnershipLost> {
-        while let Some(result) = self.attempts.try_join_next() {
-            let (key, result) = result.expect("a panic aborts the process");
-            self.finish_attempt(key, result).await;
-        }
+        self.finish_attempts().await;
         self.record_other_store().await;
         self.save_deferred_rechecks().await;
         self.start_deferred_rechecks().await?;

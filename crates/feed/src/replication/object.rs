@@ -7,9 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::MapWatch;
-use groupstore_index::feed::{GetCheckpoint, GetErasedKey, GetKeyRecord, KeyDigest};
+use groupstore_index::feed::{GetCheckpoint, GetErasedKey, GetKeyRecord, KeyDigest, KeyRecord};
 use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
 use groupstore_index::rows::{ObjectRow, VersionSummary};
 use groupstore_object_store::{ObjectStore, create_deadline};
@@ -25,8 +26,8 @@ use super::loss_audit::UNRECORDED_LOSS_REASON;
 use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, UNREPLICABLE_REASON, is_echo};
 use super::recheck::SentWrite;
 use crate::consumer::FeedSignal;
-use crate::erasure::compute_key_digest;
-use crate::limiter::TargetLimiter;
+use crate::erasure::{compute_key_digest, compute_prefix_digest};
+use crate::limiter::{TargetLimiter, TargetPermit};
 use crate::{
     RemoteKey, RemoteObject, RemoteWrite, ReplicationRule, Site, SourceObject, Subscription,
     TargetError, TargetResult,
@@ -42,8 +43,11 @@ pub enum AttemptResult {
     Done,
     /// The cause asks for no write, so the key may still differ at the target.
     Ignored,
-    /// The write was applied, but the key has changed here since it was read.
+    /// The key has changed here since it was read, so it needs another attempt.
     Outdated,
+    /// A site without fences has applied the write after the key was deleted here. So it counts as a
+    /// late write, which is recognized also if an erasure removes that deletion from the feed.
+    AppliedLate,
     /// The key stays different at the target, for this reason.
     Skipped(String),
     /// No write with the ID can take effect any more.
@@ -100,6 +104,12 @@ pub struct Attempt {
     pub signal: watch::Receiver<FeedSignal>,
     /// `None` for an erased key, which has no task. Such an attempt can only delete.
     pub intent_sender: Option<mpsc::UnboundedSender<WriteIntent>>,
+}
+
+struct AttemptProgress<'a> {
+    /// `None` while an upload waits for its transfer window.
+    permit: Option<TargetPermit<'a>>,
+    is_write_sent: bool,
 }
 
 /// Asks the shard's consumer to save `write` in its checkpoint.
@@ -166,16 +176,23 @@ impl Replication {
 
     pub(super) async fn run_attempt(&self, attempt: &Attempt) -> AttemptResult {
         let permit = self.limiter.acquire_permit(attempt.is_retry).await;
-        let result = self.try_attempt(attempt).await.unwrap_or_else(AttemptResult::Failed);
+        let mut progress = AttemptProgress { permit: Some(permit), is_write_sent: false };
+        let result =
+            self.try_attempt(attempt, &mut progress).await.unwrap_or_else(AttemptResult::Failed);
+        let permit = progress.permit.expect("only a waiting upload has none");
         match result {
-            AttemptResult::Done => permit.finish(true),
+            AttemptResult::Done | AttemptResult::AppliedLate => permit.finish(true),
             AttemptResult::Failed(_) => permit.finish(false),
             _ => {}
         }
         result
     }
 
-    async fn try_attempt(&self, attempt: &Attempt) -> Result<AttemptResult, AttemptFailure> {
+    async fn try_attempt<'a>(
+        &'a self,
+        attempt: &Attempt,
+        progress: &mut AttemptProgress<'a>,
+    ) -> Result<AttemptResult, AttemptFailure> {
         let Attempt { key, write_id, is_fence, .. } = attempt;
         let create_failure = |description| AttemptFailure {
             description,
@@ -187,13 +204,12 @@ impl Replication {
         }
         let target_site_id =
             self.get_target_site_id().await.map_err(|error| create_failure(error.to_string()))?;
-        let mut is_write_sent = false;
         let result = match (is_fence, target_site_id) {
             (true, None) => Ok(AttemptResult::Unfenced),
             (true, Some(_)) => {
                 self.site.fence_write(key, *write_id).await.map(|()| AttemptResult::Fenced)
             }
-            (false, _) => self.synchronize_key(attempt, target_site_id, &mut is_write_sent).await,
+            (false, _) => self.synchronize_key(attempt, target_site_id, progress).await,
         };
         let error = match result {
             Ok(result) => return Ok(result),
@@ -210,7 +226,7 @@ impl Replication {
             error,
             TargetError::Rejected(_) | TargetError::InvalidKey(_) | TargetError::Failed(_)
         );
-        let is_write_uncertain = *is_fence || is_write_sent && !is_answered;
+        let is_write_uncertain = *is_fence || progress.is_write_sent && !is_answered;
         Err(AttemptFailure { description: error.to_string(), scope, is_write_uncertain })
     }
 
@@ -243,23 +259,40 @@ impl Replication {
         Ok(())
     }
 
-    /// Returns the time that the shard of `object` stores under `digest`.
+    pub(super) async fn fetch_key_record(&self, object: &ObjectKey) -> TargetResult<KeyRecord> {
+        let index = self.objects.index();
+        let query = GetKeyRecord(object.clone());
+        let result = index.query(index.find_shard(object), query, create_deadline()).await;
+        result.map_err(convert_index_error)
+    }
+
+    /// Returns the latest time that the shard of `object` stores under one of `digests`.
     pub(super) async fn find_record(
         &self,
         object: &ObjectKey,
-        digest: KeyDigest,
+        digests: Vec<KeyDigest>,
     ) -> TargetResult<Option<u64>> {
         let index = self.objects.index();
-        let query = GetErasedKey { bucket_id: object.bucket_id, digest };
+        let query = GetErasedKey { bucket_id: object.bucket_id, digests };
         let result = index.query(index.find_shard(object), query, create_deadline()).await;
         result.map_err(convert_index_error)
     }
 
     /// Returns `None` unless an erasure has removed the key from the replication. The time is that of
     /// its pending deletion, or 0 if only late writes were pending.
-    pub(super) async fn find_erasure(&self, object: &ObjectKey) -> TargetResult<Option<u64>> {
-        let digest = compute_key_digest(self.objects.index(), object.bucket_id, &object.key);
-        self.find_record(object, digest).await
+    pub(super) async fn find_erasure(
+        &self,
+        object: &ObjectKey,
+        local: &KeyRecord,
+    ) -> TargetResult<Option<u64>> {
+        let index = self.objects.index();
+        let ObjectKey { bucket_id, ref key } = *object;
+        let mut digests = vec![compute_key_digest(index, bucket_id, key)];
+        if local.lost_unix_ms.is_some() {
+            let prefixes = (0..=key.len()).filter_map(|end| key.get(..end));
+            digests.extend(prefixes.map(|prefix| compute_prefix_digest(index, bucket_id, prefix)));
+        }
+        self.find_record(object, digests).await
     }
 
     /// Returns the pending deletion that an erasure has removed from the feed, unless it was before
@@ -267,9 +300,10 @@ impl Replication {
     async fn find_erased_deletion(
         &self,
         object: &ObjectKey,
+        local: &KeyRecord,
         min_unix_ms: u64,
     ) -> TargetResult<Option<Cause>> {
-        let unix_ms = self.find_erasure(object).await?.filter(|&x| min_unix_ms <= x);
+        let unix_ms = self.find_erasure(object, local).await?.filter(|&x| min_unix_ms <= x);
         Ok(unix_ms
             .map(|unix_ms| Cause { deleted_unix_ms: unix_ms, ..Cause::from_request(unix_ms) }))
     }
@@ -308,11 +342,11 @@ impl Replication {
         Ok(digests.any(|digest| remote.has_plain_etag(digest.etag)))
     }
 
-    async fn synchronize_key(
-        &self,
+    async fn synchronize_key<'a>(
+        &'a self,
         attempt: &Attempt,
         target_site_id: Option<u64>,
-        is_write_sent: &mut bool,
+        progress: &mut AttemptProgress<'a>,
     ) -> TargetResult<AttemptResult> {
         let Attempt { ref key, mut cause, .. } = *attempt;
         let remote = match self.site.head_object(key).await {
@@ -320,10 +354,7 @@ impl Replication {
             Err(error) => return Err(error),
         };
         let object = ObjectKey { bucket_id: self.subscription.bucket_id, key: key.into() };
-        let index = self.objects.index();
-        let query = GetKeyRecord(object.clone());
-        let local = index.query(index.find_shard(&object), query, create_deadline()).await;
-        let local = local.map_err(convert_index_error)?;
+        let local = self.fetch_key_record(&object).await?;
         // The rule may have changed, and the hold may have started, while the target was read.
         attempt.confirm_rule(local.revision).await?;
         self.check_hold()?;
@@ -345,7 +376,7 @@ impl Replication {
         if target_site_id.is_none()
             && row.is_some()
             && cause.trigger != Trigger::Recheck
-            && self.find_erasure(&object).await?.is_some()
+            && self.find_erasure(&object, &local).await?.is_some()
         {
             attempt.save_intent(SentWrite::BeforeErasure).await?;
         }
@@ -353,7 +384,7 @@ impl Replication {
         if let Some(origin) = row.map(|row| row.get_origins().content)
             && Some(origin.site_id) == target_site_id
             && let Some(deletion) = self
-                .find_erased_deletion(&object, origin.modified_unix_ms.saturating_add(1))
+                .find_erased_deletion(&object, &local, origin.modified_unix_ms.saturating_add(1))
                 .await?
         {
             cause = cause.merge(deletion);
@@ -361,8 +392,13 @@ impl Replication {
         let mut late_writes = &attempt.late_writes[..];
         if let Some(remote) = &mut remote.object {
             if row.is_none() && cause.trigger == Trigger::Scan {
-                let unix_ms = remote.origin.map_or(remote.modified_unix_ms, |x| x.modified_unix_ms);
-                cause = self.find_erased_deletion(&object, unix_ms).await?.unwrap_or(cause);
+                let unix_ms = match remote.origin {
+                    Some(origin) => origin.modified_unix_ms,
+                    // The target's clock may be ahead.
+                    None if self.has_own_marker(key, remote) => 0,
+                    None => remote.modified_unix_ms,
+                };
+                cause = self.find_erased_deletion(&object, &local, unix_ms).await?.unwrap_or(cause);
             }
             if target_site_id.is_some() || row.is_none() && cause.has_change() {
                 // A late write would not change the plan.
@@ -390,15 +426,15 @@ impl Replication {
             local: &local,
             remote: &remote,
         };
-        self.execute_plan(attempt, object, &state, is_write_sent).await
+        self.execute_plan(attempt, object, &state, progress).await
     }
 
-    async fn execute_plan(
-        &self,
+    async fn execute_plan<'a>(
+        &'a self,
         attempt: &Attempt,
         object: ObjectKey,
         state: &KeyState<'_>,
-        is_write_sent: &mut bool,
+        AttemptProgress { permit, is_write_sent }: &mut AttemptProgress<'a>,
     ) -> TargetResult<AttemptResult> {
         let target_site_id = state.target_site_id;
         let remote = state.remote.object.as_ref();
@@ -458,11 +494,28 @@ impl Replication {
                 let objects = self.objects.clone();
                 let source = SourceObject { objects, object, value: get_value().clone() };
                 begin_write(SentWrite::from_object(&source.value, marker.is_some())).await?;
-                let permit = self.limiter.acquire_transfer_permit(source.value.digest.size).await;
+                let acquire_transfer =
+                    || self.limiter.acquire_transfer_permit(source.value.digest.size);
+                let permit = match acquire_transfer().now_or_never() {
+                    Some(transfer_permit) => transfer_permit,
+                    None => {
+                        // Waiting uploads must not hold the permits that other keys need.
+                        *permit = None;
+                        let transfer_permit = acquire_transfer().await;
+                        *permit = Some(self.limiter.acquire_permit(attempt.is_retry).await);
+                        if self.find_row(&source.object).await?.is_none() {
+                            return Ok(AttemptResult::Outdated);
+                        }
+                        transfer_permit
+                    }
+                };
                 self.check_hold()?;
                 let result = self.site.put_object(&create_write(timestamps), &source).await;
                 permit.finish(result.is_ok());
                 result?;
+                if target_site_id.is_none() && self.find_row(&source.object).await?.is_none() {
+                    return Ok(AttemptResult::AppliedLate);
+                }
             }
             Plan::CompareTags { unix_ms } => {
                 let tags = &get_value().attributes.tags;

@@ -181,6 +181,10 @@ impl State {
         writes
     }
 
+    pub fn has_rechecks(&self) -> bool {
+        self.rechecks.list_keys().next().is_some() || !self.deferred.is_empty()
+    }
+
     /// Forgets `keys`. A scan or a sweep that has reached one of them starts again.
     pub fn remove_keys(
         &mut self,

@@ -121,9 +121,10 @@ impl Replication {
 
     async fn find_local_state(&self, key: String) -> TargetResult<(ObjectKey, LocalState)> {
         let object = ObjectKey { bucket_id: self.subscription.bucket_id, key };
-        let state = if self.find_row(&object).await?.is_some() {
+        let local = self.fetch_key_record(&object).await?;
+        let state = if local.row.is_some() {
             LocalState::Present
-        } else if self.find_erasure(&object).await?.is_some() {
+        } else if self.find_erasure(&object, &local).await?.is_some() {
             LocalState::Erased
         } else {
             LocalState::Absent

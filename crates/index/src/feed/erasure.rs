@@ -50,11 +50,19 @@ pub struct ErasedKey {
     pub deleted_unix_ms: u64,
 }
 
-/// Returns [`ErasedKey::deleted_unix_ms`].
+/// Returns the highest [`ErasedKey::deleted_unix_ms`] of `digests`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct GetErasedKey {
     pub bucket_id: BucketId,
-    pub digest: KeyDigest,
+    pub digests: Vec<KeyDigest>,
+}
+
+impl GetErasedKey {
+    pub(super) fn run(&self, reader: &Reader) -> io::Result<Option<u64>> {
+        self.digests.iter().try_fold(None, |max_unix_ms, digest| {
+            Ok(max_unix_ms.max(reader.get(&digest.encode_key(self.bucket_id))?))
+        })
+    }
 }
 
 impl KeyDigest {

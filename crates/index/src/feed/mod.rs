@@ -37,7 +37,7 @@ use groupstore_types::object::{ETag, ReplicaOrigin, Timestamps};
 use groupstore_types::{BucketId, VersionId};
 pub use query::{GetCheckpoint, ListFeeds, ListProgress, Query, ReadFeed, run_query};
 use serde::{Deserialize, Serialize};
-pub use timestamps::{GetKeyRecord, KeyRecord, RowOrigins};
+pub use timestamps::{GetKeyRecord, HasLosses, KeyRecord, RowOrigins};
 pub(crate) use timestamps::{encode_floor_key, encode_loss_key};
 
 use self::encoding::EncodedObjectChange;

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     BucketFeed, CHECKPOINT_PREFIX, Checkpoint, ConsumerId, ConsumerProgress, DeadLetter,
     DeadLetterQueue, ErasedEntries, FeedPage, FeedState, FindDeadLetters, FindErasedEntries,
-    FoundDeadLetters, GetDeadLetter, GetErasedKey, GetKeyRecord, KeyRecord, ListDeadLetters,
-    STATE_PREFIX, SavedConsumer, Sequence, encode_checkpoint_key, encode_entry_successor,
-    encode_state_key,
+    FoundDeadLetters, GetDeadLetter, GetErasedKey, GetKeyRecord, HasLosses, KeyRecord,
+    ListDeadLetters, STATE_PREFIX, SavedConsumer, Sequence, encode_checkpoint_key,
+    encode_entry_successor, encode_state_key,
 };
 use crate::protocol;
 use crate::queries::ShardQuery;
@@ -69,7 +69,8 @@ define_queries! {
     FindErasedEntries -> ErasedEntries,
     GetDeadLetter -> Option<DeadLetter>,
     GetKeyRecord -> KeyRecord,
-    GetErasedKey -> Option<u64>
+    GetErasedKey -> Option<u64>,
+    HasLosses -> bool
 }
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
@@ -93,9 +94,8 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         Query::ListDeadLetters(query) => codec::encode(&query.run(reader)?),
         Query::FindErasedEntries(query) => codec::encode(&query.run(reader)?),
         Query::GetDeadLetter(query) => codec::encode(&query.run(reader)?),
-        Query::GetErasedKey(GetErasedKey { bucket_id, digest }) => {
-            codec::encode(&reader.get::<u64>(&digest.encode_key(bucket_id))?)
-        }
+        Query::GetErasedKey(query) => codec::encode(&query.run(reader)?),
+        Query::HasLosses(query) => codec::encode(&query.run(reader)?),
         Query::GetKeyRecord(query) => {
             let revision = get_state(reader, query.0.bucket_id)?.revision;
             codec::encode(&query.run(reader, revision)?)

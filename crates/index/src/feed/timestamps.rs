@@ -8,6 +8,7 @@
 use std::io;
 
 use groupstore_consensus::Reader;
+use groupstore_consensus::store::ScanStep;
 use groupstore_types::object::{ReplicaOrigin, RequestSource, Timestamps};
 use groupstore_types::{BucketId, ObjectKey};
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,22 @@ impl GetKeyRecord {
     pub(super) fn run(&self, reader: &Reader, revision: u64) -> io::Result<KeyRecord> {
         let row = reader.find_current(&self.0)?;
         Ok(KeyRecord { row, lost_unix_ms: reader.get(&encode_loss_key(&self.0))?, revision })
+    }
+}
+
+/// Whether any key of the bucket has a [`KeyRecord::lost_unix_ms`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HasLosses(pub BucketId);
+
+impl HasLosses {
+    pub(super) fn run(&self, reader: &Reader) -> io::Result<bool> {
+        let [start, end] = [0, 1].map(|tag| [&encode_floor_key(self.0)[..], &[tag]].concat());
+        let mut has_loss = false;
+        reader.scan(&start, &end, &mut |_, _| {
+            has_loss = true;
+            Ok(ScanStep::Stop)
+        })?;
+        Ok(has_loss)
     }
 }
 

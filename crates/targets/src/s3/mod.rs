@@ -231,9 +231,13 @@ impl Site for S3Site {
             response_headers.iter_bytes().filter(|(name, _)| is_stored_header(name));
         let modified_time = require_field(output.last_modified, "Last-Modified")?;
         let etag = parse_etag(output.e_tag())?;
+        let size = require_field(output.content_length, "Content-Length")? as u64;
+        // With versioning and SSE-S3, MinIO returns the encrypted ETag of an empty directory key.
+        let is_etag_encrypted =
+            is_kms(output.server_side_encryption()) || is_minio && size == 0 && key.ends_with('/');
         let object = RemoteObject {
-            size: require_field(output.content_length, "Content-Length")? as u64,
-            plain_etag: (!is_kms(output.server_side_encryption())).then(|| etag.clone()),
+            size,
+            plain_etag: (!is_etag_encrypted).then(|| etag.clone()),
             etag,
             modified_unix_ms: modified_time.secs().max(0) as u64 * 1000,
             headers: normalize_headers(stored_headers),

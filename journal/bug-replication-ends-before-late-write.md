@@ -1,0 +1,19 @@
+# A replication could end before its late writes
+
+**Found by** an independent tester of the connectors, a model.
+
+**Symptom.** A PUT was delayed beyond its timeout, and its key was deleted. It then created the object at the target for good if the bucket
+had been deleted, if the replication had been stopped and started, or if 0.4.0 had sent it to MinIO before the upgrade.
+
+**Cause.** In each case the checkpoint that knew the write was discarded, or did not describe it.
+
+**Fix.** A deleted bucket's replication stays until its rechecks have ended, unless a new bucket of that name replicates to the same target.
+
+**Still open.** `stop-replication` must work while the target is unreachable, which is when writes are late, so the command cannot fence them.
+That needs a replication that outlives its stop. 0.4.0 did not store what it had sent, and deleting whatever appears would delete other writers' objects.
+
+**Cost.** Such a deleted bucket stays in `status` for about 21 minutes.
+
+**Test.** `test_a_late_put_is_undone_after_its_buckets_deletion` in `tests/feed/test_minio_late_writes.py`. Expected to fail:
+`test_a_write_of_a_stopped_replication_cannot_follow_the_next_one` in `tests/feed/test_replication_order.py`, and the simulation's
+`a_late_write_of_format_4_is_undone_at_another_store`.
