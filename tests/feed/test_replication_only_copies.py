@@ -10,6 +10,7 @@ import pytest
 from feed_cluster import FeedCluster
 from replicated_bucket import Replication, post_fields, replicate_through_proxy, wait_for_recheck
 from site_proxy import Refusal
+from webhook_receiver import WebhookReceiver, get_key, set_rules
 
 from local_cluster import create_certificate, wait_until
 from s3_clients import list_keys, list_versions, read_object, set_versioning
@@ -219,6 +220,28 @@ def test_the_deletion_of_an_unreadable_key_reaches_the_target(tmp_path, secondar
         for key in keys:
             replication.delete_object(key)
         assert replication.check_convergence() == {}
+
+
+def test_the_removal_of_an_unreadable_object_has_an_event_that_is_no_deletion(tmp_path):
+    with FeedCluster(tmp_path) as cluster, WebhookReceiver() as receiver:
+        client, bucket, generator = (
+            cluster.create_client(),
+            cluster.create_bucket(),
+            random.Random(1),
+        )
+        keys = {f"photo-{number}" for number in range(20)}
+        for key in sorted(keys):
+            client.put_object(Bucket=bucket, Key=key, Body=generator.randbytes(60_000))
+        receiver.create_target(cluster)
+        name = "ReducedRedundancyLostObject"
+        set_rules(client, bucket, receiver.create_rule("s3:ObjectRemoved:*", f"s3:{name}"))
+        corrupt_storage_files(cluster)
+        result = cluster.run("admin", "remove-unreadable", "--read-data", "--accept-data-loss")
+        assert result.returncode == 0, result.stderr
+        lost_keys = keys - set(list_keys(client, bucket))
+        cluster.wait_until_caught_up(bucket)
+        events = sorted((get_key(x), x["eventName"]) for x in receiver.list_records())
+        assert events and events == [(key, name) for key in sorted(lost_keys)]
 
 
 def test_an_erasure_of_unreadable_keys_reaches_the_target(tmp_path, secondary):

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 /// Without the prefix `s3:`, as a record has them.
-const EVENT_NAMES: [&str; 11] = [
+const EVENT_NAMES: [&str; 12] = [
     "ObjectCreated:Put",
     "ObjectCreated:Post",
     "ObjectCreated:Copy",
@@ -20,6 +20,7 @@ const EVENT_NAMES: [&str; 11] = [
     "ObjectTagging:Put",
     "ObjectTagging:Delete",
     "ObjectAcl:Put",
+    "ReducedRedundancyLostObject",
 ];
 
 /// One committed change.
@@ -59,6 +60,7 @@ impl Event {
             ChangeKind::PutTags => "ObjectTagging:Put",
             ChangeKind::DeleteTags => "ObjectTagging:Delete",
             ChangeKind::SetAcl => "ObjectAcl:Put",
+            ChangeKind::Lose => "ReducedRedundancyLostObject",
         }
     }
 

@@ -39,4 +39,6 @@ pub enum ChangeKind {
     SetAcl,
     /// An operator removed a version or a delete marker.
     Erase,
+    /// An operator removed a version whose bytes are gone.
+    Lose,
 }

@@ -43,6 +43,7 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         Command::Configure(_)
         | Command::Maintenance(_)
         | Command::RemoveUnreadable(_)
+        | Command::RemoveAndReportUnreadable(_)
         | Command::Feed(_) => SpaceLevel::Exhausted,
     }
 }

@@ -76,7 +76,7 @@ pub enum Command {
     Feed(crate::feed::Command),
     /// Removes versions or uploads, and counts them in the record of `erasure`.
     Erase { erasure: ErasureKey, step: ErasureStep },
-    /// Removes the versions and parts that contain a lost chunk.
+    /// `RemoveAndReportUnreadable` without feed entries. Only in logs.
     RemoveUnreadable(crate::maintenance::UnreadableRemoval),
     /// Removes a bounded number of the rows of the erasures below `min_number`. Answers `Done` once
     /// none remains.
@@ -92,6 +92,8 @@ pub enum Command {
     /// Issues a version ID for [`Condition::PreferredVersion`], as a [`Receipt::Version`]. Answers
     /// `Done` if the bucket was never versioned.
     ReserveVersion { object: ObjectKey, nonce: u64 },
+    /// Removes the versions and parts that contain a lost chunk.
+    RemoveAndReportUnreadable(crate::maintenance::UnreadableRemoval),
 }
 
 /// A change that is applied at most once per request ID.

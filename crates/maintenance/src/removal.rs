@@ -104,7 +104,7 @@ impl Context {
                 |user: &BlobUser| LostEntry { object: owner.object.clone(), kind: (*user).into() };
             entries.extend(page.users.iter().map(create_entry));
             if !is_dry_run {
-                let command = Command::RemoveUnreadable(UnreadableRemoval {
+                let command = Command::RemoveAndReportUnreadable(UnreadableRemoval {
                     owner: owner.clone(),
                     expected: examined.chunk.clone(),
                     users: page.users,

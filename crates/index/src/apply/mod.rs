@@ -106,7 +106,8 @@ impl<'a, 'store> Applier<'a, 'store> {
                 self.append_chunk(owner, &chunk, unit_count)?
             }
             Command::Reconciliation(command) => self.apply_reconciliation(command)?,
-            Command::RemoveUnreadable(removal) => self.remove_unreadable(removal)?,
+            Command::RemoveUnreadable(removal) => self.remove_unreadable(removal, false)?,
+            Command::RemoveAndReportUnreadable(removal) => self.remove_unreadable(removal, true)?,
             Command::Maintenance(command) => {
                 self.locations.apply_command(self.transaction, command)?;
             }

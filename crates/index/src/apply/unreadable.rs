@@ -5,13 +5,18 @@ use std::io;
 use groupstore_types::{BlobId, ObjectKey};
 
 use super::{Applier, ApplyResult};
+use crate::change::{Change, ChangeKind};
 use crate::keys::{encode_part_key, encode_upload_key};
 use crate::maintenance::{BlobUser, UnreadableRemoval, find_chunk_row, has_blob};
 use crate::protocol::Rejection;
 use crate::rows::{PartRow, UploadId, UploadRow};
 
 impl Applier<'_, '_> {
-    pub(super) fn remove_unreadable(&mut self, removal: UnreadableRemoval) -> ApplyResult {
+    pub(super) fn remove_unreadable(
+        &mut self,
+        removal: UnreadableRemoval,
+        is_reported: bool,
+    ) -> ApplyResult {
         let UnreadableRemoval { owner, expected, users } = removal;
         let transaction = &*self.transaction;
         match find_chunk_row(&owner, |key| transaction.get(key), |key| transaction.get(key))? {
@@ -32,6 +37,18 @@ impl Applier<'_, '_> {
                             self.record_loss(&owner.object, &row)?;
                         }
                         self.remove_version(&mut key, version_id)?;
+                        if is_reported {
+                            self.record_change(Change {
+                                object: &owner.object,
+                                kind: ChangeKind::Lose,
+                                version_id: row.version.map(|version| version.id),
+                                digest: Some(&row.value.digest),
+                                origin: None,
+                                // A second site must keep its copy.
+                                affects_current: false,
+                                timestamps: None,
+                            })?;
+                        }
                     }
                 }
                 BlobUser::Part { upload_id, part_number } => {
