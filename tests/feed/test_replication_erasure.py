@@ -120,7 +120,10 @@ def test_an_erasure_wins_over_the_earlier_changes_of_the_other_site(sites):
 
 def test_an_upload_that_ends_after_its_keys_erasure_is_deleted(source, secondary):
     with replicate_through_proxy(source, secondary, hides_groupstore=True) as (replication, proxy):
-        is_upload_released, is_backlog_released, paths = threading.Event(), threading.Event(), []
+        is_head_released, is_upload_released, is_backlog_released = [
+            threading.Event() for _ in range(3)
+        ]
+        paths = []
 
         def delay_request(request):
             if "dave" in request.path:
@@ -128,14 +131,17 @@ def test_an_upload_that_ends_after_its_keys_erasure_is_deleted(source, secondary
             elif request.method == "PUT":
                 paths.append(request.path)
                 is_upload_released.wait()
+            elif "alice" in request.path:
+                is_head_released.wait()
 
         proxy.inspect_request = delay_request
         try:
             replication.put_object("alice/photo")
-            wait_until(lambda: paths)
             # The backlog keeps the deletion in the feed, also after the upload has left the window.
             for number in range(MAX_TASK_COUNT + 8):
                 replication.put_object(f"dave/{number}")
+            is_head_released.set()
+            wait_until(lambda: paths)
             replication.delete_object("alice/photo")
             # Last-Modified has whole seconds.
             time.sleep(1)
@@ -143,7 +149,7 @@ def test_an_upload_that_ends_after_its_keys_erasure_is_deleted(source, secondary
             wait_until(lambda: ("PUT", paths[0]) in proxy.forwarded_requests)
             erase_prefix(replication, "alice/")
         finally:
-            is_upload_released.set()
-            is_backlog_released.set()
+            for event in [is_head_released, is_upload_released, is_backlog_released]:
+                event.set()
         replication.wait_until_caught_up()
         assert replication.list_differences() == {}
