@@ -161,3 +161,18 @@ def test_the_first_scan_of_the_way_back_keeps_a_pending_change_of_tags(primary, 
         backward.check_convergence()
         tagging = forward.source_client.get_object_tagging(Bucket=forward.bucket, Key="photo")
         assert tagging["TagSet"] == [{"Key": "album", "Value": "new"}]
+
+
+def test_a_deletion_that_is_on_its_way_counts_as_no_skipped_object(sites):
+    forward, backward = sites.forward, sites.backward
+    sites.forward_proxy.is_partitioned = True
+    forward.put_object("photo", b"first")
+    backward.put_object("photo", b"second")
+    backward.wait_until_caught_up()
+    sites.backward_proxy.is_partitioned = True
+    backward.delete_object("photo")
+    sites.forward_proxy.is_partitioned = False
+    forward.wait_until_caught_up()
+    sites.backward_proxy.is_partitioned = False
+    assert sites.check_convergence() == {}
+    assert forward.wait_until_caught_up()["skipped_count"] == 0

@@ -106,7 +106,11 @@ impl KeyState<'_> {
                 && !is_changed_here
                 && !self.remote.may_be_lost
             {
-                Plan::Skip(REMOVED_AT_ORIGIN_REASON)
+                // The target's write has replaced the change, and its deletion is on its way.
+                match self.cause.has_change() {
+                    true => Plan::Superseded,
+                    false => Plan::Skip(REMOVED_AT_ORIGIN_REASON),
+                }
             } else {
                 Plan::PutObject(timestamps)
             };
