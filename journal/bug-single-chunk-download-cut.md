@@ -9,8 +9,8 @@ at most 256 KiB while the gateway's pool was full. No wrong byte was sent.
 short and unsealed chunks, and had no effect on a version, whose only chunk is released at once.
 
 **Fix.** One rule: a response starts only once the gateway holds all its bytes, or they have the grace. A download of one chunk that needs
-several reads waits for `ProtectChunk`, which marks the chunk's blob whatever its length or version. If that fails, because the chunk was just released,
-is unsealed, or its shard is full, the gateway reads the whole range at once, or answers `SlowDown` if it has no memory for that.
+several reads waits for `ProtectChunk`, which marks the chunk's blob whatever its length or version. If that fails, because the chunk was just released
+or its shard is full, the gateway reads the whole range at once, or answers `SlowDown` if it has no memory for that.
 Always reading it at once was rejected: paused clients would then block other downloads.
 
 **Cost.** A new log entry and a new state of a blob's row. Such a download waits for one index commit before its first byte. Each PUT of one chunk takes

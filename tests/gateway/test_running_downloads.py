@@ -11,6 +11,7 @@ import pytest
 from raw_http import format_head, open_connection, receive_response
 
 from benchmark.host import read_peak_mebibytes
+from fixture_archive import extract_cluster
 from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, read_object
 
@@ -203,3 +204,21 @@ def test_downloads_beyond_the_memory_start_while_commits_are_slow(tmp_path):
         responses = [receive_response(send_get(stack, client, key)) for key in bodies]
         assert [response.status for response in responses] == [200] * len(bodies)
         assert all(response.read() == bodies["0"] for response in responses)
+
+
+def test_paused_downloads_of_an_unsealed_object_block_no_read(tmp_path):
+    with (
+        extract_cluster("format-2.tar.gz", tmp_path) as directory,
+        LocalCluster(directory, "--gateway-args=--memory-budget=128MiB") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        client, key = create_client(cluster), "erasure-coded"
+        body = read_object(client, "photos", key)
+        connections = [send_get(stack, client, key) for _ in range(150)]
+        # The sockets can hold one such body, so each connection requests a second one.
+        for connection in connections:
+            connection.sendall(format_head(client, "GET", key, headers="Connection: close\r\n"))
+        time.sleep(1)
+        assert read_object(client, "photos", key) == body
+        streams = [connection.makefile("rb").read() for connection in connections]
+        assert {stream.count(body) for stream in streams} == {2}

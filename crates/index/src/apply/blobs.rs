@@ -118,7 +118,10 @@ impl Applier<'_, '_> {
             Content::Empty => BlobExtent::EMPTY,
             Content::Inline { blob_id, chunk } => {
                 let object = object.clone();
-                let state = BlobState::Closed;
+                let state = match self.is_inline_chunk_protected(blob_id, &chunk)? {
+                    true => BlobState::Protected { version_count: 1 },
+                    false => BlobState::Closed,
+                };
                 let blob = BlobRow { object, chunk_count: 1, state };
                 self.transaction.put(encode_blob_key(blob_id), &blob);
                 self.transaction.put(encode_chunk_key(blob_id, 0), &chunk);
@@ -174,6 +177,17 @@ impl Applier<'_, '_> {
     }
 
     pub(super) fn protect_chunk(&mut self, object: &ObjectKey, blob_id: BlobId) -> ApplyResult {
+        // Only its object's ETag verifies a chunk without a seal, so that stays in the same row.
+        if let Some(row) = self.open_key(object)?.current
+            && let Content::Inline { blob_id: current_id, chunk } = row.value.content
+            && current_id == blob_id
+            && chunk.seal.is_none()
+        {
+            let state = BlobState::Protected { version_count: 1 };
+            let blob = BlobRow { object: object.clone(), chunk_count: 1, state };
+            self.transaction.put(encode_blob_key(blob_id), &blob);
+            return Ok(());
+        }
         self.move_current_chunk(object, blob_id, 0)?;
         let blob = self.get_blob(blob_id)?.ok_or(Rejection::NoSuchVersion)?;
         let version_count = match blob.state {
@@ -190,6 +204,10 @@ impl Applier<'_, '_> {
     fn is_blob_protected(&self, blob_id: BlobId) -> io::Result<bool> {
         let state = self.get_blob(blob_id)?.map(|blob| blob.state);
         Ok(matches!(state, Some(BlobState::Protected { .. })))
+    }
+
+    fn is_inline_chunk_protected(&self, blob_id: BlobId, chunk: &Chunk) -> io::Result<bool> {
+        Ok(chunk.seal.is_none() && self.is_blob_protected(blob_id)?)
     }
 
     /// A duplicate that outlived its request's record must not refer to a chunk that was moved, because
@@ -245,6 +263,13 @@ impl Applier<'_, '_> {
     ) -> io::Result<()> {
         let extents = match &row.value.content {
             Content::Empty => return Ok(()),
+            content @ Content::Inline { blob_id, chunk }
+                if self.is_inline_chunk_protected(*blob_id, chunk)? =>
+            {
+                let extent = self.close_as_blob(object, content.clone())?;
+                self.release_extents(&[extent]);
+                return Ok(());
+            }
             &Content::Inline { blob_id, ref chunk } => {
                 let get_owner = || ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
                 return self.locations.release_chunk(self.transaction, chunk, get_owner);

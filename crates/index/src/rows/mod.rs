@@ -195,7 +195,7 @@ impl BlobExtent {
     }
 }
 
-/// Exists as long as any chunk row of the blob does.
+/// Exists as long as any chunk row of the blob does, and for an unsealed inline chunk that is protected.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobRow {
     pub object: ObjectKey,

@@ -9,7 +9,7 @@ use groupstore_index::rows::{
 use groupstore_index::scan::ScanPage;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, Layout};
 
-use crate::versioned_shard::get_version_id;
+use crate::versioned_shard::{create_chunk_put, get_version_id};
 use crate::{BUCKET_ID, Shard, create_object_key};
 
 const MIN_AGE_MS: u64 = 1000;
@@ -254,5 +254,19 @@ fn protected_short_chunk_outlasts_its_object_and_gets_no_second_reference() {
     assert_eq!(shard.count_rows(b"bc"), 2);
     shard.run_cleanup(1, 1);
     assert_eq!(shard.run_command(protect()), Err(Rejection::NoSuchVersion));
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
+}
+
+#[test]
+fn protected_unsealed_chunk_stays_inline_and_keeps_its_grace_as_a_noncurrent_version() {
+    let shard = &mut Shard::create_versioned();
+    let version_id = get_version_id(shard.mutate_key("photo", create_chunk_put(1)));
+    let blob_id = BlobId(1_u128.to_be_bytes());
+    shard.run_command(Command::ProtectChunk { object: create_object_key(), blob_id }).unwrap();
+    assert_eq!(shard.count_rows(b"c"), 0);
+    shard.mutate_key("photo", Mutation::Delete).unwrap();
+    shard.mutate_key("photo", Mutation::DeleteVersion(version_id)).unwrap();
+    assert_eq!(shard.count_rows(b"bc"), 2);
+    shard.run_cleanup(1, MIN_AGE_MS);
     assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
 }

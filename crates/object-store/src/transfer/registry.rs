@@ -96,10 +96,6 @@ impl ObjectStore {
         content: &Content,
         deadline: Instant,
     ) -> Option<DownloadRegistration> {
-        // Only its object's ETag verifies a chunk without a seal, so that stays in the same row.
-        if matches!(content, Content::Inline { chunk, .. } if chunk.seal.is_none()) {
-            return None;
-        }
         let blob_id = content.find_first_blob_id()?;
         let is_protected = {
             let mut blobs = self.download_registry.0.lock();
