@@ -10,7 +10,10 @@ succeeded and left the object. So did the second of two identical PUTs. A PUT wi
 **Fix.** The gateway applies the rules for forked processes to the Rust SDK too: a different write is applied, and an identical one is confirmed only while its effect holds.
 The AWS CRT needs no such rule: its source draws each ID anew with `aws_uuid_init`. That was read, not run.
 
-**Cost.** A real retry from the Rust SDK gets `409 OperationAborted` if the key has changed since, or if its own success has made its condition false.
-An `Idempotency-Key` avoids it.
+**Remaining.** An attempt that is marked as a retry gets the recorded outcome. So a forked process's identical write is still acknowledged and not applied if its first
+attempt was lost or got `SlowDown`. Refusing those too was tried, and an independent tester, a model, showed that it gives every real retry of a conditional PUT a 409.
+The two send the same requests.
 
-**Tests.** The cases with the Rust SDK's user agent in `tests/s3/test_repeated_invocation_ids.py`.
+**Cost.** A first attempt that a proxy resends gets `409 OperationAborted` if the key has changed since, or if its own success has made its condition false.
+
+**Tests.** The cases with the Rust SDK's user agent in `tests/s3/test_repeated_invocation_ids.py`. The last one is expected to fail, and shows what remains.

@@ -34,7 +34,7 @@ def test_forked_pyarrow_workers_repeat_invocation_ids(cluster, writer, bucket, c
             time.sleep(1 - time.time() % 1)
             print(command, file=process.stdin, flush=True)
             # A later worker's request may be the first one's, which a proxy has signed again.
-            assert (process.stdout.readline() == "0\n") == is_first
+            assert process.stdout.readline() == ("0\n" if is_first else "OperationAborted\n")
             if not is_first:
                 assert read_object(writer, bucket, "lock") == b"other client"
             elif command == "delete":

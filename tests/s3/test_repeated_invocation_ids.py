@@ -1,10 +1,12 @@
 """A duplicate is never applied, and never acknowledged if it may be another process's write."""
 
+import contextlib
 import datetime
 import uuid
 
 import botocore.auth
 import pytest
+from botocore.exceptions import ClientError
 
 from request_headers import add_headers
 from s3_clients import create_client, expect_error, list_keys, read_object, set_versioning
@@ -159,3 +161,24 @@ def test_forked_processes_write_different_bodies_and_get_their_own_uploads(
         upload = send_attempt("create_multipart_upload", user_agent, 1, offset_seconds)
         upload_ids.add(upload["UploadId"])
     assert len(upload_ids) == 2
+
+
+@pytest.mark.parametrize("condition", [{}, {"IfNoneMatch": "*"}])
+def test_rust_retry_gets_its_original_success(send_attempt, writer, bucket, target, condition):
+    arguments = {"Body": b"old"} | condition
+    etag = send_attempt("put_object", RUST_USER_AGENT, **arguments)["ETag"]
+    writer.put_object(**target, Body=b"new")
+    assert send_attempt("put_object", RUST_USER_AGENT, 2, 1, **arguments)["ETag"] == etag
+    assert read_object(writer, bucket, "photo") == b"new"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="known issue")
+def test_forked_rust_write_whose_first_attempt_was_lost_is_applied_or_fails(
+    send_attempt, writer, bucket, target
+):
+    """Its requests equal those of the retry in the previous test."""
+    send_attempt("put_object", RUST_USER_AGENT, Body=b"worker")
+    writer.put_object(**target, Body=b"other client")
+    with contextlib.suppress(ClientError):
+        send_attempt("put_object", RUST_USER_AGENT, 2, 1, Body=b"worker")
+        assert read_object(writer, bucket, "photo") == b"worker"

@@ -24,10 +24,15 @@ def connect():
 connect().get_file_info(path)
 for command in sys.stdin:
     if os.fork() == 0:
-        if command.strip() == "delete":
-            connect().delete_file(path)
-        else:
-            with connect().open_output_stream(path) as stream:
-                stream.write(b"worker")
+        result = "0"
+        try:
+            if command.strip() == "delete":
+                connect().delete_file(path)
+            else:
+                with connect().open_output_stream(path) as stream:
+                    stream.write(b"worker")
+        except OSError as error:
+            result = "OperationAborted" if "OperationAborted" in str(error) else repr(error)
+        print(result, flush=True)
         os._exit(0)
-    print(os.wait()[1], flush=True)
+    assert os.wait()[1] == 0

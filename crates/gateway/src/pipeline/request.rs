@@ -19,7 +19,7 @@ use groupstore_s3_protocol::encryption::EncryptionRequest;
 use groupstore_s3_protocol::form::{Form, FormFields, FormFile};
 use groupstore_s3_protocol::operation::BodyKind;
 use groupstore_s3_protocol::policy::{ConditionResults, Requester};
-use groupstore_s3_protocol::request_id::{ClientRequestId, find_request_id};
+use groupstore_s3_protocol::request_id::{ClientRequestId, find_request_id, is_cpp_sdk};
 use groupstore_s3_protocol::{Head, Operation, s3_error};
 use groupstore_types::object::CannedAcl;
 use groupstore_types::{ObjectKey, ReadBody, RequestId};
@@ -176,7 +176,14 @@ impl<'a> Request<'a> {
             Some(ClientRequestId::Exact(id)) => RequestToken::Exact(scope_id(&id)),
             Some(ClientRequestId::Invocation { id, attempt_number }) => {
                 let attempt = attempt_number.and_then(|number| self.describe_attempt(number));
-                RequestToken::Invocation { id: scope_id(&id), attempt: attempt.unwrap_or_default() }
+                let attempt = attempt.unwrap_or_default();
+                let may_share_id = match attempt {
+                    Attempt::Unmarked => false,
+                    Attempt::First { .. } => true,
+                    // Programs with the Rust SDK rarely fork, so its retry gets the original outcome.
+                    Attempt::Retry { .. } => is_cpp_sdk(&self.head.headers),
+                };
+                RequestToken::Invocation { id: scope_id(&id), attempt, may_share_id }
             }
         };
         Ok(token)

@@ -28,8 +28,9 @@ pub enum RequestToken {
     /// The ID means exactly one request: it is an `Idempotency-Key`, or random.
     Exact(RequestId),
     /// An SDK's invocation ID. Some SDKs share one among the steps of a multipart upload. `attempt`
-    /// is [`Attempt::Unmarked`] unless forked processes of the SDK repeat the ID.
-    Invocation { id: RequestId, attempt: Attempt },
+    /// is [`Attempt::Unmarked`] unless forked processes of the SDK repeat the ID. With
+    /// `may_share_id`, a duplicate is confirmed only while its effect holds.
+    Invocation { id: RequestId, attempt: Attempt, may_share_id: bool },
     /// A random ID for a client that sends none, which covers the gateway's own retries. Its time
     /// spares the index the search of its older records.
     Generated { id: RequestId, unix_seconds: u32 },
@@ -38,7 +39,7 @@ pub enum RequestToken {
 impl RequestToken {
     /// Whether different requests may have this ID and the same content.
     pub fn may_share_id(self) -> bool {
-        matches!(self, Self::Invocation { attempt, .. } if attempt != Attempt::Unmarked)
+        matches!(self, Self::Invocation { may_share_id: true, .. })
     }
 }
 
@@ -159,8 +160,10 @@ impl WriteRequest {
             (RequestToken::Generated { id, unix_seconds }, _) => {
                 (id, Attempt::First { signed_unix_seconds: unix_seconds, signature_digest: 0 }, 0)
             }
-            (RequestToken::Invocation { id, attempt }, RequestScope::PutObject) => (id, attempt, 0),
-            (RequestToken::Invocation { id, attempt }, scope) => {
+            (RequestToken::Invocation { id, attempt, .. }, RequestScope::PutObject) => {
+                (id, attempt, 0)
+            }
+            (RequestToken::Invocation { id, attempt, .. }, scope) => {
                 (id, attempt, u64::from_le_bytes(compute_digest(&scope)))
             }
         };
