@@ -83,8 +83,9 @@ pub struct QueueDelays {
     pub min: Duration,
 }
 
+/// The term of the limit that makes shares converge adds several milliseconds to the minimum.
 pub const UPLOAD_QUEUE_DELAYS: QueueDelays =
-    QueueDelays { max: Duration::from_millis(200), min: Duration::from_millis(28) };
+    QueueDelays { max: Duration::from_millis(200), min: Duration::from_millis(24) };
 /// Reads and deletions tolerate more than uploads, so uploads are shed first. At the onset of an
 /// overload of uploads, reads wait for the same saturated cores.
 pub const OTHER_QUEUE_DELAYS: QueueDelays =
@@ -94,7 +95,11 @@ pub const DOWNLOAD_QUEUE_DELAYS: QueueDelays =
     QueueDelays { max: Duration::from_millis(150), min: Duration::from_millis(150) };
 /// The work that may wait at a gate. Even under pressure some does, as slots become free in batches.
 pub const GATE_QUEUE_DELAYS: QueueDelays =
-    QueueDelays { max: REQUEST_TIMEOUT, min: Duration::from_millis(8) };
+    QueueDelays { max: REQUEST_TIMEOUT, min: Duration::from_millis(6) };
+/// Once any gateway has refused uploads, the backlogs of all shrink with their shared pressure, up to this one.
+pub const MAX_SHARED_BACKLOG_PRESSURE: f64 = 0.35;
+/// A gateway with less than this fraction of the busiest one's demand uses only its own pressure.
+pub const MAX_QUIET_GATEWAY_USAGE: f64 = 0.25;
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
 /// The lowest limit drains a gateway's queues within this time.
