@@ -10,6 +10,11 @@
 A handshake that has begun keeps its 2 s, and later connections wait in the listener's backlog meanwhile.
 An HTTPS connection that has sent nothing for 350 ms cannot be answered, and is closed like any idle connection at the limit.
 
-**Cost.** A gateway refuses at most one HTTPS connection per permit and round trip, so a faster stream of them waits longer. That was not measured.
+**Regression.** An independent tester, a model, then saw refusals take 5.2 s and more, because the wait in the backlog had no bound. It now shortens the wait for a slot,
+and counts as the wait for a handshake, after 1 s of which an HTTPS connection is closed.
 
-**Test.** `tests/gateway/test_connection_overflow.py`.
+**Limit.** A handshake holds a descriptor for a round trip, so a gateway can refuse only about one HTTPS connection per permit and round trip. With `ulimit -n 1024`, 500 clients per second
+and a round trip of 250 ms, 2,779 of 4,000 got `SlowDown` and the others were closed, all within 1.8 s. A usual gateway has nine times the permits.
+Sending the refusal with the server's first flight of TLS 1.3 could lift that limit, and was not tried.
+
+**Tests.** `tests/gateway/test_connection_overflow.py` and `tests/cases/overload/refusals_wait_in_backlog.py`.

@@ -10,8 +10,8 @@ at 128 MiB and falls only after slow requests have completed, so the first chunk
 
 **Fix.** Two bounds apply before the gate has measured anything (`transfer/forecast.rs` and `throughput.rs`).
 A new upload needs room for its first chunk, beside what the admitted clients will send in 2 s at their measured rates. Slow and paused clients count as nothing.
-It waits for that before its body, and again if its first byte takes over 300 ms. Large chunks go to the disks only within a window of 16 MiB, or of what those stored in the last 0.7 s.
-A first chunk that has not entered the window after 1 s is refused. The same bursts were then answered within 1.8 s. Uploads of 8 MiB, which have two chunks, were refused within 1.8 s or stored within 3.9 s.
+It waits for that before its body, or [once its client proves to be fast](bug-uploads-wait-behind-slow-clients.md). Large chunks go to the disks only within a window of 16 MiB, or of what those stored in the last 0.7 s.
+A first chunk that has not entered the window after 1 s, or 1.3 s if more follow, is refused. The same bursts were then answered within 1.8 s. Uploads of 8 MiB, which have two chunks, were refused within 1.8 s or stored within 3.9 s.
 
 **What was rejected.** Charging every head for its whole chunk would refuse hundreds of paused or slow clients that the gateway can serve. A fixed deadline for the waits for memory would cut running uploads again.
 

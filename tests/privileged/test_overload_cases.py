@@ -14,6 +14,9 @@ from case_runner import Case, parametrize_cases, run_case
     Case("access/policy_condition_blocks_gateway", 35),
     Case("storage/download_cut_despite_registration", 50, flags="--hot"),
     Case("overload/quiet_key_shed", 60),
+    Case("overload/uploads_wait_behind_slow_uploaders", 20),
+    Case("overload/second_key_hangs_at_onset", 20),
+    Case("overload/refusals_wait_in_backlog", 20),
     Case("overload/gateway_starves_another", 60),
 )
 def test_case(case, tmp_path):

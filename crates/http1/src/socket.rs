@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use groupstore_runtime::get_worker_index;
 use rustix::net::{RecvFlags, SocketFlags, acceptfrom_with, recv, sockopt};
@@ -70,6 +71,28 @@ impl ClientSocket {
             self.stream = Some(TcpStream::from_std(stream)?);
         }
         self.stream.as_mut().ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    /// Returns the time since the peer last sent data, which includes a wait in the listener's backlog.
+    pub fn measure_data_age(&mut self) -> io::Result<Duration> {
+        let mut info = MaybeUninit::<libc::tcp_info>::zeroed();
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        let descriptor = self.get_stream()?.as_raw_fd();
+        // SAFETY: the descriptor is open, and the kernel writes at most `length` bytes to `info`.
+        let result = unsafe {
+            libc::getsockopt(
+                descriptor,
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                info.as_mut_ptr().cast(),
+                &mut length,
+            )
+        };
+        if result != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        // SAFETY: `tcp_info` has only integers, for which zeros are valid.
+        Ok(Duration::from_millis(unsafe { info.assume_init() }.tcpi_last_data_recv.into()))
     }
 
     pub(super) fn received_length(&self) -> u64 {

@@ -16,6 +16,8 @@ pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 pub const MIN_CLIENT_GRACE: Duration = Duration::from_millis(10);
 /// The longest wait for a slot, and that of an admitted document or batch for memory.
 pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(1000);
+/// Replaces it for the write window, for the first of several chunks, whose write gets a new timeout.
+pub const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_millis(1300);
 /// Unless the gate is shedding, a chunk of a long upload lets new requests pass for this long.
 pub const CHUNK_YIELD_DURATION: Duration = Duration::from_millis(500);
 /// A chunk of a long upload is written this often, if the storage nodes are busy but store others.
@@ -53,12 +55,18 @@ pub const OVERLOAD_GROWTH_DURATION: Duration = Duration::from_millis(250);
 pub const THROUGHPUT_TIME_CONSTANT: Duration = Duration::from_millis(700);
 /// It may always send this many bytes.
 pub const MIN_WRITE_WINDOW_LENGTH: usize = 16 << 20;
+/// Quiet access keys may exceed each of these bounds by the bound divided by this.
+pub const QUIET_POOL_DIVISOR: usize = 4;
 /// An upload is expected to need the memory for what its client sends in this time.
 pub const FORECAST_DURATION: Duration = Duration::from_secs(2);
 /// A client that has sent nothing for this long is expected to send nothing more.
 pub const CLIENT_PAUSE_DURATION: Duration = Duration::from_millis(150);
 /// Replaces it before the first byte, which follows `100 Continue` by a round trip.
 pub const FIRST_BYTE_PAUSE_DURATION: Duration = Duration::from_millis(300);
+/// A client that sends this many bytes within about [`SLOW_CHUNK_DURATION`] is fast.
+pub const FAST_CLIENT_BYTES: usize = 80 << 10;
+/// An upload that has received this many bytes is never refused for its forecast.
+pub const MAX_UNADMITTED_LENGTH: usize = 256 << 10;
 /// An upload needs no forecast once it has received this many chunks, and so has stored some.
 pub const FORECAST_CHUNK_COUNT: u64 = 3;
 /// A write this fast met no long queue. Its bytes make room for this multiple of forecasts.

@@ -28,6 +28,8 @@ pub const IDLE_EVICTION_TIMEOUT: Duration = Duration::from_millis(350);
 /// more, so a slow reader can appear stalled for many seconds.
 const TRANSFER_EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A wait in the listener's backlog shortens it to this, which an eviction still needs.
+const MIN_SLOT_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a refused client has to read the refusal.
 pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Replaces it while another connection needs the permit, if the refusal has been sent or can be sent
@@ -109,9 +111,15 @@ impl ConnectionLimits {
         }
     }
 
-    pub async fn wait_for_slot(&self, permit: &OverflowPermit) -> Option<Slot> {
+    /// `backlog_delay` is how long the connection has waited to be accepted.
+    pub async fn wait_for_slot(
+        &self,
+        permit: &OverflowPermit,
+        backlog_delay: Duration,
+    ) -> Option<Slot> {
+        let remainder = SLOT_TIMEOUT.saturating_sub(backlog_delay).max(MIN_SLOT_TIMEOUT);
         self.waiting_count.fetch_add(1, Relaxed);
-        let slot = timeout(permit.slot_timeout, self.slots.acquire_slot()).await;
+        let slot = timeout(permit.slot_timeout.min(remainder), self.slots.acquire_slot()).await;
         self.waiting_count.fetch_sub(1, Relaxed);
         slot.ok()
     }
@@ -217,7 +225,7 @@ async fn connection_beyond_the_limit_gets_a_freed_slot_or_a_prompt_refusal() {
     let start = Instant::now();
     let time_admission = async || {
         let permit = limits.acquire_overflow_permit().await;
-        (limits.wait_for_slot(&permit).await.is_some(), start.elapsed())
+        (limits.wait_for_slot(&permit, Duration::ZERO).await.is_some(), start.elapsed())
     };
     let first = limits.try_acquire_slot();
     let outcomes = tokio::join!(time_admission(), time_admission());

@@ -1,37 +1,49 @@
-//! Admits a new upload only if the pool has room for it and for what admitted uploads will soon send.
+//! Admits an upload only if the pool has room for it and for what the admitted ones will soon send.
 //!
 //! An upload reserves memory as its bytes arrive, so free memory alone admits any number of them.
 //! They would then wait for each other, and could neither be refused nor answered in time. So each
-//! also holds a forecast: its first chunk until its client's rate is known, and then what the client
-//! sends in [`FORECAST_DURATION`]. That is nothing for a slow or paused client.
+//! also holds a forecast: what its client sends in [`FORECAST_DURATION`]. That is nothing for a slow
+//! or paused client.
 //!
-//! Invariant: an upload waits for its forecast only before its body, or at a late first byte. From then
-//! on its forecast rises without a wait.
+//! While most clients are fast, a head waits for the forecast of its whole first chunk, so that an
+//! overload is refused before the bodies. Otherwise an upload waits once its client proves to be fast.
+//!
+//! Invariant: no upload waits once it has received [`MAX_UNADMITTED_LENGTH`] bytes. From then on its
+//! forecast rises without a wait.
 
-use std::pin::pin;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use super::buffer::MIN_BLOCK_LENGTH;
 use super::memory::{Reservation, Stage};
-use super::progress::ProgressClock;
 use super::throughput::{DecayingSum, ThroughputPool};
 use crate::stages::RequestStage;
 use crate::thresholds::{
-    CLIENT_PAUSE_DURATION, FAST_WRITE_WEIGHT, FIRST_BYTE_PAUSE_DURATION, FORECAST_DURATION,
-    MAX_FAST_WRITE_LATENCY, MIN_CLIENT_GRACE, SLOW_CHUNK_DURATION,
+    ADMISSION_TIMEOUT, CLIENT_PAUSE_DURATION, CONTINUATION_TIMEOUT, FAST_CLIENT_BYTES,
+    FAST_WRITE_WEIGHT, FIRST_BYTE_PAUSE_DURATION, FORECAST_DURATION, MAX_FAST_WRITE_LATENCY,
+    MAX_UNADMITTED_LENGTH, MIN_CLIENT_GRACE, REQUEST_TIMEOUT, SLOW_CHUNK_DURATION,
 };
 use crate::{RefusalReason, RequestContext};
 
 pub struct UploadForecasts {
     pool: ThroughputPool,
-    /// Whether the forecast of a begun body has fallen to 0 since `fast_chunk_count` last rose.
-    is_latest_client_slow: AtomicBool,
-    /// Counts the chunks that arrived whole while they had a forecast.
-    fast_chunk_count: AtomicU64,
+    memory_bytes: usize,
+    history: Mutex<ClientHistory>,
+    /// Whether `slow_bytes` is at least half of `memory_bytes`.
+    has_slow_majority: watch::Sender<bool>,
+}
+
+#[derive(Default)]
+struct ClientHistory {
+    /// The first chunks of slow clients less those of fast ones, kept within `0..=memory_bytes`.
+    slow_bytes: usize,
+    /// When a fast client last paused.
+    pause_time: Option<Instant>,
+    /// When a fast client last completed a chunk.
+    chunk_time: Option<Instant>,
 }
 
 impl UploadForecasts {
@@ -39,8 +51,9 @@ impl UploadForecasts {
     pub fn new(memory_bytes: usize) -> Self {
         Self {
             pool: ThroughputPool::new(memory_bytes),
-            is_latest_client_slow: false.into(),
-            fast_chunk_count: 0.into(),
+            memory_bytes,
+            history: Mutex::default(),
+            has_slow_majority: watch::Sender::new(false),
         }
     }
 
@@ -50,103 +63,132 @@ impl UploadForecasts {
         }
     }
 
-    /// Admits an upload whose first chunk is expected to need `length` bytes of memory. It may wait
-    /// until `max_wait` of the request's timeout is used up.
-    pub async fn admit_upload(
+    /// Decides on the head of an upload whose first chunk is expected to need `length` bytes of memory.
+    pub async fn admit_head(
         &self,
         context: &RequestContext,
         length: usize,
-        max_wait: Duration,
-        progress: &ProgressClock,
     ) -> Result<Forecast<'_>, RefusalReason> {
-        let pool = self.pool.refresh_pool();
-        let mut has_waited_for_clients = false;
-        let reservation = match pool.try_reserve_bytes(length, Stage::Encoding) {
-            Some(reservation) => reservation,
-            None if length <= MIN_BLOCK_LENGTH || context.has_quiet_key() => {
-                pool.force_reserve_bytes(length)
-            }
-            None => {
-                let start = Instant::now();
-                let deadline = context.get_partial_deadline(max_wait);
-                let result =
-                    Box::pin(self.wait_for_room(context, length, deadline, progress)).await;
-                context.record_stage(RequestStage::Admission, start);
-                let reservation;
-                (reservation, has_waited_for_clients) =
-                    result.ok_or_else(|| context.record_memory_refusal())?;
-                reservation
-            }
-        };
-        Ok(Forecast {
+        let mut forecast = Forecast {
             forecasts: self,
-            reservation,
+            reservation: self.pool.refresh_pool().force_reserve_bytes(0),
+            is_admitted: false,
+            speed: ClientSpeed::Unknown,
+            received_length: 0,
             recent_bytes: DecayingSum::new(SLOW_CHUNK_DURATION),
             client_time: Duration::ZERO,
             first_byte_time: None,
             last_byte_time: Duration::ZERO,
-            has_waited_for_clients,
-        })
+            has_waited_for_clients: false,
+        };
+        if length > MIN_BLOCK_LENGTH && !*self.has_slow_majority.borrow() {
+            let wait_for_slow_majority = async {
+                drop(self.has_slow_majority.subscribe().wait_for(|is_slow| *is_slow).await);
+            };
+            forecast
+                .admit_upload(context, length, ADMISSION_TIMEOUT, wait_for_slow_majority)
+                .await?;
+        }
+        Ok(forecast)
     }
 
-    /// Waits beyond `deadline` only if the earlier uploads all turn out to have slow clients. That is
-    /// no overload, so the wait continues while the cluster stores their bytes. Also returns whether it did.
-    async fn wait_for_room(
-        &self,
-        context: &RequestContext,
-        length: usize,
-        mut deadline: Instant,
-        progress: &ProgressClock,
-    ) -> Option<(Reservation, bool)> {
-        // The uploads that hold the forecasts need the slots to release them.
-        context.keep_slot(None);
-        let fast_chunk_count = self.fast_chunk_count.load(Relaxed);
-        let mut wait = pin!(self.pool.refresh_pool().wait_for_bytes(length, Stage::Encoding));
-        let mut has_only_slow_clients = false;
-        loop {
-            if let Ok(reservation) = timeout_at(deadline, &mut wait).await {
-                return Some((reservation, has_only_slow_clients));
-            }
-            has_only_slow_clients = self.is_latest_client_slow.load(Relaxed)
-                && self.fast_chunk_count.load(Relaxed) == fast_chunk_count;
-            deadline = Instant::now() + SLOW_CHUNK_DURATION;
-            if !has_only_slow_clients || deadline >= context.extend_deadline(progress) {
-                return None;
-            }
+    fn record_speed(&self, speed: ClientSpeed, length: usize) {
+        let slow_bytes = &mut self.history.lock().slow_bytes;
+        let had_slow_majority = 2 * *slow_bytes >= self.memory_bytes;
+        *slow_bytes = match speed {
+            ClientSpeed::Fast => slow_bytes.saturating_sub(length),
+            _ => self.memory_bytes.min(*slow_bytes + length),
+        };
+        if had_slow_majority != (2 * *slow_bytes >= self.memory_bytes) {
+            self.has_slow_majority.send_replace(!had_slow_majority);
         }
     }
+
+    /// Whether the fast clients since `start` have all paused. Then the pool is not short because of an
+    /// overload, but only until their partial chunks are stored.
+    fn has_only_paused_clients(&self, start: Instant) -> bool {
+        let history = self.history.lock();
+        history.pause_time.is_some_and(|time| time + REQUEST_TIMEOUT > start)
+            && history.chunk_time < history.pause_time.min(Some(start))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ClientSpeed {
+    Unknown,
+    Slow,
+    /// It has sent [`FAST_CLIENT_BYTES`] within about [`SLOW_CHUNK_DURATION`].
+    Fast,
 }
 
 /// The forecast of one upload. Its times are on the clock `client_time`.
 pub struct Forecast<'a> {
     forecasts: &'a UploadForecasts,
     reservation: Reservation,
+    /// Whether it has had room as a fast client, and has not turned out to be slow or late since.
+    is_admitted: bool,
+    speed: ClientSpeed,
+    received_length: usize,
     recent_bytes: DecayingSum,
     /// The total duration of the reads, so that a wait for the gateway does not make a client slow.
     client_time: Duration,
     first_byte_time: Option<Duration>,
     last_byte_time: Duration,
-    /// Whether its admission waited behind slow clients for longer than it otherwise may.
+    /// Whether it was admitted without room, behind paused clients.
     pub has_waited_for_clients: bool,
 }
 
-impl<'a> Forecast<'a> {
-    /// Returns where the upload must be admitted again, if its client has been silent for too long.
-    pub fn find_expired_admission(&self) -> Option<&'a UploadForecasts> {
-        (self.first_byte_time.is_none() && self.is_paused()).then_some(self.forecasts)
+impl Forecast<'_> {
+    /// Waits for room for `length` bytes until `max_wait` of the request's timeout is used up.
+    /// Returns without them if `cancellation` completes.
+    async fn admit_upload(
+        &mut self,
+        context: &RequestContext,
+        length: usize,
+        max_wait: Duration,
+        cancellation: impl Future<Output = ()>,
+    ) -> Result<(), RefusalReason> {
+        let forecasts = self.forecasts;
+        let pool = forecasts.pool.refresh_pool();
+        self.reservation.shrink_to(0);
+        if let Some(reservation) = pool.try_reserve_bytes(length, Stage::Encoding) {
+            self.reservation = reservation;
+        } else {
+            // The uploads that hold the forecasts need the slots to release them.
+            context.keep_slot(None);
+            let start = Instant::now();
+            let wait = Box::pin(async {
+                tokio::select! {
+                    biased;
+                    reservation = forecasts.pool.wait_for_bytes(length, context.has_quiet_key()) => Ok(Some(reservation)),
+                    () = cancellation => Ok(None),
+                    () = sleep_until(context.get_partial_deadline(max_wait)) => Err(()),
+                }
+            });
+            let result = wait.await;
+            context.record_stage(RequestStage::Admission, start);
+            match result {
+                Ok(Some(reservation)) => self.reservation = reservation,
+                Ok(None) => return Ok(()),
+                Err(()) if forecasts.has_only_paused_clients(start) => {
+                    self.has_waited_for_clients = true;
+                    self.reservation.force_resize(length);
+                }
+                Err(()) => return Err(context.record_memory_refusal()),
+            }
+        }
+        self.is_admitted = true;
+        Ok(())
     }
 
     fn get_pause_duration(&self) -> Duration {
         self.first_byte_time.map_or(FIRST_BYTE_PAUSE_DURATION, |_| CLIENT_PAUSE_DURATION)
     }
 
-    fn is_paused(&self) -> bool {
-        self.client_time - self.last_byte_time >= self.get_pause_duration()
-    }
-
     /// Returns how long a read may wait before [`Self::record_read`] must be called.
     pub fn get_check_interval(&self) -> Duration {
-        if self.reservation.get_length() == 0 {
+        let is_measuring = self.speed == ClientSpeed::Unknown && self.first_byte_time.is_some();
+        if self.reservation.get_length() == 0 && !is_measuring {
             return Duration::MAX;
         }
         let silence = self.client_time - self.last_byte_time;
@@ -155,38 +197,80 @@ impl<'a> Forecast<'a> {
     }
 
     /// Records a read of `length` bytes, or one that timed out. The forecast stays within `max_length`.
-    pub fn record_read(&mut self, length: usize, duration: Duration, max_length: usize) {
+    /// Fails if the client has just proved to be fast, and gets no room in time.
+    pub async fn record_read(
+        &mut self,
+        context: &RequestContext,
+        length: usize,
+        duration: Duration,
+        max_length: usize,
+    ) -> Result<(), RefusalReason> {
+        let can_wait = self.received_length < MAX_UNADMITTED_LENGTH;
+        self.received_length += length;
         self.client_time += duration;
         if length > 0 {
             self.first_byte_time.get_or_insert(self.client_time);
             self.last_byte_time = self.client_time;
         }
-        // A single TLS record says nothing about a rate.
-        let byte_count =
-            self.recent_bytes.add_bytes(length, self.client_time).saturating_sub(MIN_BLOCK_LENGTH);
-        let age = self.first_byte_time.map_or(Duration::ZERO, |time| self.client_time - time);
-        let measured_duration = self.recent_bytes.compute_span(age.max(MIN_CLIENT_GRACE));
-        let estimate = byte_count as f64 * FORECAST_DURATION.div_duration_f64(measured_duration);
-        let estimate = max_length.min(estimate as usize);
-        let previous_length = self.reservation.get_length();
-        let length = if self.is_paused() {
-            0
-        } else if age < MIN_CLIENT_GRACE {
-            estimate.max(previous_length)
-        } else {
-            estimate
+        let is_paused = self.client_time - self.last_byte_time >= self.get_pause_duration();
+        let Some(first_byte_time) = self.first_byte_time else {
+            if is_paused {
+                self.is_admitted = false;
+                self.reservation.shrink_to(0);
+            }
+            return Ok(());
         };
-        if length == 0 && previous_length > 0 && self.first_byte_time.is_some() {
-            self.forecasts.is_latest_client_slow.store(true, Relaxed);
+        let age = self.client_time - first_byte_time;
+        let byte_count = self.recent_bytes.add_bytes(length, self.client_time);
+        self.update_speed(byte_count, age, is_paused, max_length);
+        let estimate = match is_paused {
+            true => 0,
+            false => self.estimate_length(byte_count, age).min(max_length),
+        };
+        if self.speed == ClientSpeed::Fast && !self.is_admitted && can_wait {
+            let cancellation = std::future::pending();
+            return self.admit_upload(context, estimate, CONTINUATION_TIMEOUT, cancellation).await;
         }
-        self.reservation.force_resize(length);
+        let previous_length = self.reservation.get_length();
+        if is_paused && self.speed == ClientSpeed::Fast && previous_length > 0 {
+            self.forecasts.history.lock().pause_time = Some(Instant::now());
+        }
+        let min_length = if age < MIN_CLIENT_GRACE { previous_length } else { 0 };
+        self.reservation.force_resize(estimate.max(min_length));
+        Ok(())
+    }
+
+    /// `byte_count` is the recent bytes, and `age` the time since the first.
+    fn update_speed(&mut self, byte_count: usize, age: Duration, is_paused: bool, length: usize) {
+        let is_trickle = age >= MIN_CLIENT_GRACE && byte_count <= MIN_BLOCK_LENGTH;
+        let is_slow = is_trickle || is_paused || age >= SLOW_CHUNK_DURATION;
+        self.speed = match self.speed {
+            ClientSpeed::Unknown | ClientSpeed::Slow if byte_count >= FAST_CLIENT_BYTES => {
+                ClientSpeed::Fast
+            }
+            ClientSpeed::Unknown if is_slow => ClientSpeed::Slow,
+            _ => return,
+        };
+        self.is_admitted &= self.speed == ClientSpeed::Fast;
+        self.forecasts.record_speed(self.speed, length);
+    }
+
+    /// Returns the bytes that the client will send in [`FORECAST_DURATION`].
+    fn estimate_length(&self, byte_count: usize, age: Duration) -> usize {
+        // A short first burst may stand for a high rate only where that cannot keep others out by mistake.
+        let measured_duration = match self.is_admitted || self.speed == ClientSpeed::Fast {
+            true => self.recent_bytes.compute_span(age.max(MIN_CLIENT_GRACE)),
+            false => SLOW_CHUNK_DURATION,
+        };
+        // A single TLS record says nothing about a rate.
+        let byte_count = byte_count.saturating_sub(MIN_BLOCK_LENGTH);
+        (byte_count as f64 * FORECAST_DURATION.div_duration_f64(measured_duration)) as usize
     }
 
     /// Records that a chunk has arrived without being split.
     pub fn record_whole_chunk(&self) {
-        if self.reservation.get_length() > MIN_BLOCK_LENGTH {
-            self.forecasts.fast_chunk_count.fetch_add(1, Relaxed);
-            self.forecasts.is_latest_client_slow.store(false, Relaxed);
+        if self.speed == ClientSpeed::Fast {
+            self.forecasts.history.lock().chunk_time = Some(Instant::now());
         }
     }
 }

@@ -44,7 +44,7 @@ impl BodyMemory {
         let sixteenth = total_bytes / 16;
         let uploads = MemoryPool::new(UPLOAD_POOL_SIXTEENTHS * sixteenth);
         Self {
-            upload_forecasts: UploadForecasts::new(uploads.get_max_used_bytes(Stage::Running)),
+            upload_forecasts: UploadForecasts::new(uploads.get_max_used_bytes(Stage::New)),
             write_window: ThroughputPool::new(MIN_WRITE_WINDOW_LENGTH),
             uploads,
             upload_backlog: UploadBacklog::new(UPLOAD_POOL_SIXTEENTHS * sixteenth),

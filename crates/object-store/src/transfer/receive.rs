@@ -21,9 +21,8 @@ use super::memory::{MemoryPool, Reservation, Stage};
 use super::progress::ProgressClock;
 use crate::stages::RequestStage;
 use crate::thresholds::{
-    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, BYTES_PER_SLOT, CONTINUATION_TIMEOUT,
-    FORECAST_CHUNK_COUNT, MAX_PARTIAL_CHUNK_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS,
-    SLOW_CHUNK_DURATION,
+    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, FORECAST_CHUNK_COUNT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
+    NEW_TRANSFER_SIXTEENTHS, SLOW_CHUNK_DURATION,
 };
 use crate::{GatewayError, RefusalReason, RequestContext};
 
@@ -91,19 +90,13 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         }
     }
 
-    /// Refuses the upload if the admitted ones need all the memory until `max_wait` of its timeout is used up.
+    /// Refuses the upload, before any of its body is read, if the admitted ones need all the memory.
     pub async fn reserve_forecast(
         &mut self,
         forecasts: &'a UploadForecasts,
-        max_wait: Duration,
     ) -> Result<(), RefusalReason> {
-        let length = self.size.map_or(BYTES_PER_SLOT, |_| self.compute_max_forecast());
-        let forecast =
-            forecasts.admit_upload(self.context, length, max_wait, self.progress).await?;
-        if forecast.has_waited_for_clients {
-            self.last_wait_end = Some(Instant::now());
-        }
-        self.forecast = Some(forecast);
+        let length = self.size.map_or(0, |_| self.compute_max_forecast());
+        self.forecast = Some(forecasts.admit_head(self.context, length).await?);
         Ok(())
     }
 
@@ -116,6 +109,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
 
     pub fn has_waited_for_memory(&self) -> bool {
         self.last_wait_end.is_some()
+            || self.forecast.as_ref().is_some_and(|forecast| forecast.has_waited_for_clients)
     }
 
     /// The last chunk is returned only after the end of the body, where its signature and checksums
@@ -177,18 +171,15 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         let start = Instant::now();
         let read = self.buffer.read_more(self.context, self.body);
         let length = timeout(check_interval, read).await.ok().transpose()?;
-        let mut duration = start.elapsed();
-        if let Some(1..) = length
-            && let Some(forecasts) =
-                self.forecast.as_ref().and_then(Forecast::find_expired_admission)
-        {
-            let admission = self.reserve_forecast(forecasts, CONTINUATION_TIMEOUT);
-            Box::pin(admission).await.map_err(GatewayError::from)?;
-            duration = Duration::ZERO;
-        }
         let max_length = self.compute_max_forecast();
         if let Some(forecast) = &mut self.forecast {
-            forecast.record_read(length.unwrap_or(0), duration, max_length);
+            let update = forecast.record_read(
+                self.context,
+                length.unwrap_or(0),
+                start.elapsed(),
+                max_length,
+            );
+            update.await.map_err(GatewayError::from)?;
         }
         Ok(length)
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::memory::MemoryPool;
-use crate::thresholds::THROUGHPUT_TIME_CONSTANT;
+use super::memory::{MemoryPool, Reservation, Stage};
+use crate::thresholds::{QUIET_POOL_DIVISOR, THROUGHPUT_TIME_CONSTANT};
 
 /// An exponentially decaying sum. At a constant rate, it is the bytes of one `time_constant`.
 pub struct DecayingSum {
@@ -43,6 +43,8 @@ impl DecayingSum {
 /// A pool whose capacity is the recently recorded bytes, and at least `min_capacity`.
 pub struct ThroughputPool {
     pool: Arc<MemoryPool>,
+    /// A further part, for which only quiet access keys compete.
+    quiet_pool: Arc<MemoryPool>,
     min_capacity: usize,
     start: Instant,
     recent_bytes: Mutex<DecayingSum>,
@@ -52,6 +54,7 @@ impl ThroughputPool {
     pub fn new(min_capacity: usize) -> Self {
         Self {
             pool: MemoryPool::new(min_capacity),
+            quiet_pool: MemoryPool::new(min_capacity / QUIET_POOL_DIVISOR),
             min_capacity,
             start: Instant::now(),
             recent_bytes: DecayingSum::new(THROUGHPUT_TIME_CONSTANT).into(),
@@ -60,7 +63,18 @@ impl ThroughputPool {
 
     pub fn record_bytes(&self, length: usize) {
         let byte_count = self.recent_bytes.lock().add_bytes(length, self.start.elapsed());
-        self.pool.set_capacity(byte_count.max(self.min_capacity));
+        let capacity = byte_count.max(self.min_capacity);
+        self.pool.set_capacity(capacity);
+        self.quiet_pool.set_capacity(capacity / QUIET_POOL_DIVISOR);
+    }
+
+    /// Waits in arrival order.
+    pub async fn wait_for_bytes(&self, length: usize, has_quiet_key: bool) -> Reservation {
+        tokio::select! {
+            biased;
+            reservation = self.refresh_pool().wait_for_bytes(length, Stage::Encoding) => reservation,
+            reservation = self.quiet_pool.wait_for_bytes(length, Stage::Encoding), if has_quiet_key => reservation,
+        }
     }
 
     /// Returns the pool, with its current capacity.
@@ -81,4 +95,18 @@ async fn capacity_follows_the_recorded_rate_and_returns_to_its_minimum() {
     assert!((4900..5100).contains(&pool.refresh_pool().get_free_bytes()));
     tokio::time::advance(2 * THROUGHPUT_TIME_CONSTANT).await;
     assert_eq!(pool.refresh_pool().get_free_bytes(), 1000);
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn quiet_keys_pass_a_full_pool_only_up_to_their_part() {
+    use futures::FutureExt;
+
+    let pool = ThroughputPool::new(6400);
+    let reserve_all = |has_quiet_key| {
+        let reserve = || pool.wait_for_bytes(100, has_quiet_key).now_or_never();
+        Vec::from_iter(std::iter::from_fn(reserve).take(20))
+    };
+    let _others = pool.wait_for_bytes(6400, false).await;
+    assert_eq!((reserve_all(false).len(), reserve_all(true).len()), (0, 16));
 }
