@@ -1,6 +1,6 @@
 """Runs the cases of index nodes."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -13,6 +13,11 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("operations/refused_init_creates_raft_groups", 38),
     Case("consensus/old_directory_of_drained_node", 28),
     Case("consensus/removed_node_is_still_a_voter", 39),
+    Case("cluster/undelete_after_fast_clock", 30),
+    Case("cluster/undelete_after_fast_clock", 30, flags="--one-node"),
+    Case("cluster/undelete_retry_on_slow_gateway", 10),
+    Case("cluster/sequencer_falls_after_recreation", 35),
+    Case("cluster/sequencer_falls_after_recreation", 35, KNOWN_BUG, flags="--one-node"),
     Case("cluster/stale_dns_pins_wrong_node", 25),
     Case("cluster/stale_dns_pins_wrong_node", 25, flags="--storage"),
     Case("consensus/sigterm_restart_after_custodian_crash", 40, TIMING_BUG),

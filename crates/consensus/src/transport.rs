@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::RaftGroupId;
+use crate::clock::ClusterClock;
 use crate::links::{LinkReport, Links};
 use crate::messages::{RaftGroupMessage, WireMessage};
 use crate::peers::{Epoch, NodeHeartbeat, Peers};
@@ -44,6 +45,8 @@ pub struct MessageBatch {
     pub link: LinkReport,
     /// The sender's own wall clock.
     pub unix_time_ms: u64,
+    /// The sender's readings of its peers' clocks. Sent with `fenced_processes`.
+    pub clock_readings: Vec<(NodeId, u64)>,
     /// Periodically the sender's address book, through which new members become known.
     pub known_peers: Vec<KnownPeer>,
     pub messages: Vec<(RaftGroupId, RaftGroupMessage)>,
@@ -84,6 +87,7 @@ pub struct Transport {
     pub process_id: ProcessId,
     pub links: Links,
     pub processes: ProcessTable,
+    pub clock: ClusterClock,
     pub has_rejoining_peer: bool,
     timely_peer_ids: BTreeSet<NodeId>,
     /// Bounds the unsent entries of all peers together.
@@ -115,6 +119,7 @@ impl Transport {
             process_id: ProcessId(epoch.0.to_le_bytes()),
             links: Links::default(),
             processes,
+            clock: ClusterClock::default(),
             has_rejoining_peer: false,
             timely_peer_ids: BTreeSet::new(),
             read_probes: Vec::new(),
@@ -152,6 +157,7 @@ impl Transport {
             sender: self.local.clone(),
             process_id: self.process_id,
             fenced_processes: Vec::new(),
+            clock_readings: Vec::new(),
             recipient_id,
             unix_time_ms: self.client.environment().system.get_unix_time_ms(),
             heartbeat: self.heartbeat,
@@ -254,6 +260,7 @@ impl Transport {
             if self.has_rejoining_peer || !known_peers.is_empty() {
                 let is_known = |node_id| self.is_known_node(node_id);
                 batch.fenced_processes = self.processes.list_fenced_processes(is_known);
+                batch.clock_readings = self.clock.list_readings().collect();
             }
             batch.known_peers = known_peers;
             batch.messages = frame.messages;

@@ -59,6 +59,29 @@ pub(crate) fn scan_prefix<T>(
     Ok(page)
 }
 
+/// The versions of one key that are dated after an undelete's time.
+#[derive(Default)]
+struct SkippedVersions {
+    key: String,
+    min_unix_ms: u64,
+    /// One is dated well after a later version, so it may have been written before the undelete's time.
+    has_wrong_time: bool,
+}
+
+impl SkippedVersions {
+    /// Leaders' clocks may differ by this much without being corrected.
+    const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
+
+    /// Takes each key's versions from the newest to the oldest.
+    fn add_version(&mut self, key: &str, unix_ms: u64) {
+        if self.key != key {
+            *self = Self { key: key.into(), min_unix_ms: unix_ms, has_wrong_time: false };
+        }
+        self.has_wrong_time |= unix_ms > self.min_unix_ms + Self::MAX_CLOCK_DIFFERENCE_MS;
+        self.min_unix_ms = self.min_unix_ms.min(unix_ms);
+    }
+}
+
 /// Finds the objects that were current at `at_unix_ms`, and differ from what is current now.
 pub(crate) fn list_restorable(
     reader: &Reader,
@@ -66,12 +89,15 @@ pub(crate) fn list_restorable(
     at_unix_ms: u64,
 ) -> io::Result<ScanPage<RestorableVersion>> {
     let range = Table::Versions.encode_range(bucket_id, &prefix);
+    let mut skipped = SkippedVersions::default();
     scan_prefix(reader, range, cursor, |row_key, value, found| {
         let row: VersionRow = codec::decode(value)?;
+        let key = Table::Versions.decode_key(row_key)?;
         if row.get_modified_unix_ms() > at_unix_ms {
+            skipped.add_version(&key, row.get_modified_unix_ms());
             return Ok(ScanStep::Next);
         }
-        let object = ObjectKey { bucket_id, key: Table::Versions.decode_key(row_key)?.into() };
+        let object = ObjectKey { bucket_id, key: key.into() };
         let next_key = encode_versions_end(&object);
         let VersionRow::Object(row) = row else { return Ok(ScanStep::Seek(next_key)) };
         let was_noncurrent = row.history.was_noncurrent_at(at_unix_ms);
@@ -82,6 +108,7 @@ pub(crate) fn list_restorable(
             })
         {
             let is_certain = was_noncurrent.is_some()
+                && !(skipped.has_wrong_time && skipped.key == object.key)
                 && !may_have_lost_successor(reader, &object, &row, current.as_ref())?;
             let version = KeyVersion { key: object.key, version_id: row.get_version().id };
             found.push(RestorableVersion { version, is_certain });

@@ -52,7 +52,8 @@ impl Driver {
     /// Runs before entries are proposed, because any clock can jump at any time.
     pub(super) fn update_clock(&mut self) {
         let local_time_ms = self.context.environment.system.get_unix_time_ms();
-        self.context.clock_correction_ms = self.clock.compute_correction_ms(local_time_ms);
+        self.context.clock_correction_ms =
+            self.context.transport.clock.compute_correction_ms(local_time_ms);
         self.condition.clock_correction_ms = self.context.clock_correction_ms;
     }
 

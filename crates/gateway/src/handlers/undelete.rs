@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{FutureExt, StreamExt};
 use groupstore_http1::{Response, ResponseBody};
-use groupstore_object_store::UndeleteRequest;
+use groupstore_object_store::{UndeleteError, UndeleteRequest};
 use groupstore_s3_protocol::request_id::{ClientRequestId, find_request_id};
 use groupstore_s3_protocol::{S3Error, s3_error};
 use serde::Deserialize;
@@ -44,13 +44,18 @@ pub async fn undelete_objects(
         s3_error!(InvalidArgument, "at must be a time such as 2027-01-31T12:00:00Z.")
     })?;
     let now = UNIX_EPOCH + Duration::from_millis(service.get_unix_time_ms());
-    let mut undelete = UndeleteRequest::new(&bucket, prefix, at, now, dry_run)
-        .map_err(|error| s3_error!(InvalidArgument, "Refused: {error}."))?;
+    let refuse = |error: UndeleteError| s3_error!(InvalidArgument, "Refused: {error}.");
+    let mut undelete =
+        UndeleteRequest::new(&bucket, prefix, at, now.max(at), dry_run).map_err(refuse)?;
     undelete.restores_uncertain = restore_uncertain;
     if let Some(ClientRequestId::Exact(id) | ClientRequestId::Invocation { id, .. }) =
         find_request_id(&request.head, request.caller.proof.as_ref())?
     {
         undelete.set_client_id((request.caller.key.as_ref().map(|key| &key.name), id));
+    }
+    // The gateway of an earlier attempt may have had another time.
+    if at > now && service.objects.find_recorded_counts(&undelete).await?.is_none() {
+        return Err(refuse(UndeleteError::FutureTime(at)).into());
     }
     let slot = UNDELETE_SLOTS.try_acquire().map_err(|_| {
         S3Error::create_refusal("undelete_limit", "The gateway is running other undeletes. Retry.")

@@ -180,7 +180,7 @@ impl ObjectStore {
     }
 
     /// Returns `None` unless an attempt of `request` has finished.
-    async fn find_recorded_counts(
+    pub async fn find_recorded_counts(
         &self,
         request: &UndeleteRequest,
     ) -> Result<Option<UndeleteCounts>, GatewayError> {
