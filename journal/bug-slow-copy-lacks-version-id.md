@@ -10,6 +10,7 @@ or over 1.6 s for the C++ SDK or a retry.
 **Fix.** Half a second before its head is due, a running copy reserves a sequence number in its shard, or finds the record of an earlier attempt.
 The head is sent only with those IDs. The commit uses the reserved number if the key has no newer version, so versions stay in commit order. Otherwise it takes a
 new one, and the gateway aborts the response instead of completing it with a wrong ID. The SDK's retry then gets the recorded one.
+A retry from the C++ SDK gets its 409 before the head if the key has changed again.
 
 **Cost.** A new log entry and a new condition. A copy of over 1 s takes one more query and one more commit. A client without retries sees a broken response
 for a slow copy that was applied after a concurrent write of its key.

@@ -8,7 +8,15 @@ from botocore.exceptions import ConnectionClosedError
 from urllib3.exceptions import ProtocolError
 
 from local_cluster import LocalCluster
-from s3_clients import create_client, list_versions, put_version, read_object, set_versioning
+from request_headers import add_headers
+from s3_clients import (
+    create_client,
+    expect_error,
+    list_versions,
+    put_version,
+    read_object,
+    set_versioning,
+)
 
 READ_TIMEOUT_SECONDS = 2.5
 
@@ -63,6 +71,22 @@ def test_slow_copy_names_its_versions(tmp_path, is_overwritten):
         assert response["CopySourceVersionId"] == source_id
         listed_ids = [id for key, id in list_versions(writer, "videos") if key == "copy"]
         assert sorted(listed_ids) == sorted([response["VersionId"], *other_ids])
+
+
+def test_slow_duplicate_copy_of_the_cpp_sdk_is_refused_before_its_head(tmp_path):
+    with LocalCluster(tmp_path, "--shards=1", "--sync-latency-ms=1") as cluster:
+        writer = create_client(cluster, 1)
+        writer.create_bucket(Bucket="videos")
+        set_versioning(writer, "videos", "Enabled")
+        put_version(writer, "videos", "source", bytes(256 << 20))
+        client = create_client(cluster, user_agent="aws-sdk-cpp/1.11.500")
+        arguments = {"Bucket": "videos", "Key": "copy", "CopySource": "videos/source"}
+        with add_headers(client, {"amz-sdk-invocation-id": "1"}):
+            client.copy_object(**arguments)
+            put_version(writer, "videos", "copy")
+            set_sync_latency(cluster, cluster.list_nodes("storage"), 200)
+            with expect_error("OperationAborted"):
+                client.copy_object(**arguments)
 
 
 def test_slow_completion_is_refused_and_its_retry_gets_the_version_id(tmp_path):

@@ -28,16 +28,27 @@ def test_multipart_upload_of_a_key_that_xml_cannot_hold(writer, bucket, key):
     assert read_object(writer, bucket, key) == b"part"
 
 
-def test_policy_with_contradictory_conditions_is_refused(writer, bucket):
+@pytest.mark.parametrize(
+    ("key", "values"),
+    [
+        ("aws:SourceIp", {"IpAddress": "10.1.0.0/16", "NotIpAddress": "10.0.0.0/8"}),
+        ("s3:prefix", {"Null": "false", "StringEquals": ""}),
+        pytest.param(
+            "aws:SourceIp",
+            {"IpAddress": "10.0.0.0/8", "StringLike": "192.168.*"},
+            marks=pytest.mark.xfail(
+                raises=pytest.fail.Exception, strict=True, reason="known issue"
+            ),
+        ),
+    ],
+)
+def test_policy_with_contradictory_conditions_is_refused(writer, bucket, key, values):
     statement = {
         "Effect": "Deny",
         "Principal": "*",
-        "Action": "s3:GetObject",
-        "Resource": f"arn:aws:s3:::{bucket}/*",
-        "Condition": {
-            "IpAddress": {"aws:SourceIp": "10.1.0.0/16"},
-            "NotIpAddress": {"aws:SourceIp": "10.0.0.0/8"},
-        },
+        "Action": "s3:ListBucket",
+        "Resource": f"arn:aws:s3:::{bucket}",
+        "Condition": {operator: {key: value} for operator, value in values.items()},
     }
     policy = json.dumps({"Version": "2012-10-17", "Statement": [statement]})
     with expect_error("MalformedPolicy"):

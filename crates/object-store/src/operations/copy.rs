@@ -298,6 +298,17 @@ impl ObjectStore {
         if let Some(Ok(receipt)) = self.find_outcome(context, object, identity).await? {
             let Written { version_id, source_version_id, .. } =
                 request.convert_copy_receipt(receipt)?;
+            // The commit would refuse this duplicate too, but after the head of its response.
+            if request.token.may_share_id() && version_id.is_some() {
+                let latest = self.get_version(context, object, None).await;
+                match latest.map(|row| row.get_version().id) {
+                    Ok(latest_id) if Some(latest_id) == version_id => {}
+                    Ok(_) | Err(GatewayError::Rejected(Rejection::NoSuchKey)) => {
+                        Err(Rejection::AmbiguousDuplicate)?
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
             return Ok(CopyVersions { version_id, source_version_id });
         }
         let mut version_id = None;

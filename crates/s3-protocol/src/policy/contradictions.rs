@@ -34,7 +34,11 @@ fn can_hold_if_absent(key: Key, conditions: &[&Condition]) -> bool {
 
 fn can_hold_if_present(key: Key, conditions: &[&Condition]) -> bool {
     let meets_all = |text: &String| {
-        conditions.iter().all(|condition| condition.test_value(Some(text), text.parse().ok()))
+        // An empty value reads as absent.
+        !text.is_empty()
+            && conditions
+                .iter()
+                .all(|condition| condition.test_value(Some(text), text.parse().ok()))
     };
     match list_candidates(key, conditions) {
         Some(candidates) => candidates.iter().any(meets_all),
