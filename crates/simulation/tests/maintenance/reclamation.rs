@@ -280,33 +280,40 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
     let cluster = Cluster::start_replicated(5, 3);
     let bodies = cluster.put_objects(600, 200);
     let used_bytes = measure_object_usage(&cluster).byte_count;
-    // The free space is too small for the deletions too, so they are archived first.
-    cluster.change_map(&[MapChange::SetReclamationHold(Some("test".into()))]);
-    let (live, deleted) = cluster.keep_every_nth(&bodies, 2);
-    cluster.hosts.advance_time(3000);
-    let held_bytes = measure_object_usage(&cluster).byte_count;
-    assert!(held_bytes >= used_bytes, "held_bytes={held_bytes} used_bytes={used_bytes}");
-    let max_bytes = held_bytes + used_bytes / 12;
+    // This seals the group without a record list, which a simulated disk would take beyond its capacity.
+    for index in 0..3 {
+        cluster.hosts.stop_node(index);
+        cluster.hosts.start_node(index);
+    }
     // Repeated, because the compaction must not depend on space that the archive frees.
     let limit_capacity = || {
         for index in 0..3 {
             let mut files = cluster.hosts.disks[index].list_allocated_bytes();
             files.retain(|name, _| name.ends_with("archive"));
             let archive_bytes: u64 = files.values().sum();
-            cluster.hosts.set_capacity(index, archive_bytes + max_bytes);
+            cluster.hosts.set_capacity(index, archive_bytes + used_bytes + used_bytes / 12);
         }
     };
-    limit_capacity();
-    cluster.change_map(&[MapChange::SetReclamationHold(None)]);
-    cluster.wait_until(|| {
+    let check_usage = || {
         let byte_count = measure_object_usage(&cluster).byte_count;
         limit_capacity();
-        assert!(
-            byte_count <= max_bytes,
-            "byte_count={byte_count} held_bytes={held_bytes} used_bytes={used_bytes}"
-        );
-        !cluster.has_remains(&deleted) && byte_count < used_bytes * 2 / 3
-    });
+        assert!(byte_count <= used_bytes + used_bytes / 12, "byte_count={byte_count}");
+        byte_count
+    };
+    // The free space holds the archive's changes only a few at a time.
+    cluster.hosts.advance_time(2000);
+    limit_capacity();
+    let (mut live, mut deleted) = (Vec::new(), Vec::new());
+    for batch in bodies.chunks(40) {
+        let (kept_bodies, deleted_bodies) = cluster.keep_every_nth(batch, 2);
+        live.extend(kept_bodies);
+        deleted.extend(deleted_bodies);
+        for _ in 0..20 {
+            cluster.hosts.advance_time(50);
+            check_usage();
+        }
+    }
+    cluster.wait_until(|| check_usage() < used_bytes * 2 / 3 && !cluster.has_remains(&deleted));
     cluster.assert_intact(&live);
 }
 
