@@ -28,8 +28,8 @@ pub struct ArchiveLink {
 pub enum ShardSource {
     /// The rows that the archive of `recovery_id` has at `index`. The new log continues after `start_index`.
     Archive { recovery_id: Option<u64>, index: u64, start_index: u64 },
-    /// A surviving log, which ended with this entry.
-    Survivor { term: u64, index: u64 },
+    /// A surviving log, which ended with the entry of `term` at `index`.
+    Survivor { term: u64, index: u64, commit_index: u64 },
     /// Rows that the storage nodes' archive may not have had.
     Other,
 }

@@ -182,7 +182,8 @@ impl QuorumRecovery {
         let mut sources = BTreeMap::new();
         for quorum in shards.clone() {
             let (term, index) = quorum.last_entry;
-            let mut source = ShardSource::Survivor { term, index };
+            let mut source =
+                ShardSource::Survivor { term, index, commit_index: quorum.commit_index };
             if let Some(copy) = self.copies.get(&quorum.group_id) {
                 let import = self.start_replacement(quorum, copy).await?;
                 source = copy.describe_source(import.get_start_index());

@@ -103,8 +103,8 @@ impl<'a> Replay<'a> {
         for (step_index, &Step { lineage, source }) in steps.iter().enumerate() {
             let index = match source {
                 None => self.end.index,
-                Some(ShardSource::Survivor { term, index })
-                    if self.term <= term && self.end.index <= index =>
+                Some(ShardSource::Survivor { term, index, commit_index })
+                    if self.end.index <= if self.term <= term { index } else { commit_index } =>
                 {
                     self.end.index
                 }
