@@ -1,6 +1,6 @@
 """Runs the cases of recovery and the index archive."""
 
-from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -41,7 +41,7 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("recovery/deleted_bucket_keeps_objects", 50),
     Case("recovery/recovered_controller_ignores_newer_shards", 50),
     Case("recovery/lost_empty_put_is_not_listed", 60),
-    Case("recovery/reclaim_hides_lost_empty_put", 20, KNOWN_BUG),
+    Case("recovery/reclaim_hides_lost_empty_put", 20),
     Case("known/lost_completion_is_not_listed", 20),
     Case("known/scrub_skips_mirror_groups", 40),
     Case("known/status_healthy_with_different_mirror", 100),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{BlobId, DataKeyId, DiskId, GroupId, ObjectKey, RequestId};
+use crate::{BlobId, DataKeyId, DiskId, GroupId, ObjectKey};
 
 /// The position of one record in a group file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,21 +85,6 @@ pub struct ChunkOwner {
     pub object: ObjectKey,
     pub blob_id: BlobId,
     pub chunk_index: u32,
-}
-
-impl ChunkOwner {
-    /// No blob has this many chunks.
-    const EMPTY_WRITE_INDEX: u32 = u32::MAX;
-
-    /// Owns the record that only shows that `request_id` wrote an empty object. No row references it.
-    pub fn for_empty_write(object: ObjectKey, request_id: RequestId) -> Self {
-        Self { object, blob_id: BlobId(request_id.0), chunk_index: Self::EMPTY_WRITE_INDEX }
-    }
-
-    /// The inverse of [`Self::for_empty_write`].
-    pub fn find_empty_write(&self) -> Option<RequestId> {
-        (self.chunk_index == Self::EMPTY_WRITE_INDEX).then_some(RequestId(self.blob_id.0))
-    }
 }
 
 #[cfg(test)]

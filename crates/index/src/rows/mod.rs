@@ -141,7 +141,7 @@ pub struct MultipartOrigin {
 pub enum Content {
     #[default]
     Empty,
-    /// A body of one chunk, described in the object's own row.
+    /// A body of one chunk, described in the object's own row. That of an empty object is one byte of padding.
     Inline { blob_id: BlobId, chunk: Chunk },
     /// The concatenation of blobs whose chunks have rows of their own.
     Blobs(Vec<BlobExtent>),

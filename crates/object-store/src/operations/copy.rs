@@ -269,11 +269,11 @@ impl ObjectStore {
         let prediction = self.predict_versions(&request, identity, options.part);
         let ((body, digest), reserved_id) = run_transfer(transfer, forecast, prediction).await?;
         request.conditions.extend(reserved_id.map(Condition::PreferredVersion));
-        if size == 0 && options.part.is_none() {
-            Box::pin(self.record_empty_write(context, &request.object, &identity)).await?;
-        }
         let digest = request.conceal_digest(digest);
-        let content = body.content;
+        let content = match size == 0 && options.part.is_none() {
+            true => Box::pin(self.store_padding(context, &request)).await?,
+            false => body.content,
+        };
         let mutation = match options.part {
             Some(part) => part.create_mutation(digest, content),
             None => Mutation::Put(Box::new(ObjectValue {

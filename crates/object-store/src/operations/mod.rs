@@ -6,7 +6,7 @@
 mod bucket_requests;
 mod buckets;
 mod copy;
-mod empty_writes;
+mod empty_objects;
 mod encryption;
 mod multipart;
 mod read;

@@ -87,14 +87,14 @@ impl ObjectStore {
         verify_body: impl FnOnce(&BodyDigest) -> F,
     ) -> Result<Written<BodyDigest>, E> {
         request.checksum_algorithm = source.checksum_algorithm;
-        let (body, digest) = self.store_source(context, &request, source).await?;
+        let (mut body, digest) = self.store_source(context, &request, source).await?;
         verify_body(&digest).await?;
         let identity = request.create_identity(
             RequestScope::PutObject,
             ("put", digest.size, digest.etag, &attributes),
         );
         if digest.size == 0 {
-            Box::pin(self.record_empty_write(context, &request.object, &identity)).await?;
+            body.content = Box::pin(self.store_padding(context, &request)).await?;
         }
         let stored_digest = request.conceal_digest(digest.clone());
         let digest = BodyDigest { etag: stored_digest.etag, ..digest };

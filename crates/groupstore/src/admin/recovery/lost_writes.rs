@@ -140,16 +140,7 @@ impl Options {
                     index.run_query(shard_id, Query::FindChunks(owners)).await?;
                 for (record, chunk) in records.into_iter().zip(chunks) {
                     let has_bucket = names.0.contains_key(&record.owner.object.bucket_id);
-                    let is_indexed = match record.owner.find_empty_write() {
-                        Some(request_id) => {
-                            let deadline = Instant::now() + REQUEST_TIMEOUT;
-                            let row =
-                                index.client.get_object(&record.owner.object, deadline).await?;
-                            row.is_some_and(|row| row.request.id == request_id)
-                        }
-                        None => chunk.is_some(),
-                    };
-                    unreferenced.extend((!is_indexed || !has_bucket).then_some(record));
+                    unreferenced.extend((chunk.is_none() || !has_bucket).then_some(record));
                 }
             }
         }
