@@ -13,6 +13,7 @@ After a crash there is no such record. A deletion removes the group's record lis
 same way. The saved group table was not used for that: it lags deletions by a minute, so most crashes would verify the whole disk.
 
 A tester showed that a second restart before the report forgot the saved IDs. They now count until a start has been reported.
+Another showed the same for the list, which an empty `ID.missing` now replaces until then.
 
 **Limit.** If a crash takes the list too, or a file is only shortened, then as for other damage only a read or the 30-day scrub finds the loss.
 

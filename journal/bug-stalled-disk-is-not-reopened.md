@@ -7,8 +7,9 @@ until an operator restarted the node.
 
 **Cause.** The node retried only the directories that it could not open. This one opened, and hung at its first write.
 
-**Fix.** The node probes such a disk every second, and restarts itself once a probe finishes in time.
+**Fix.** The node repeats the start's checks of such a disk every second, and restarts itself once they finish in time. A first version repeated only
+the probe. A tester showed that one slow sector in another file then restarted the node for ever.
 
 **Cost.** The restart interrupts the node's other disks.
 
-**Test.** `tests/cases/storage/stalled_disk_is_not_reopened.py`.
+**Test.** `tests/cases/storage/stalled_disk_is_not_reopened.py`, and `slow_sector_restarts_node.py` beside it.

@@ -1,6 +1,6 @@
 """Runs the cases of index nodes."""
 
-from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -17,7 +17,7 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("cluster/undelete_after_fast_clock", 30, flags="--one-node"),
     Case("cluster/undelete_retry_on_slow_gateway", 10),
     Case("cluster/sequencer_falls_after_recreation", 35),
-    Case("cluster/sequencer_falls_after_recreation", 35, KNOWN_BUG, flags="--one-node"),
+    Case("cluster/sequencer_falls_after_recreation", 35, flags="--one-node"),
     Case("cluster/stale_dns_pins_wrong_node", 25),
     Case("cluster/stale_dns_pins_wrong_node", 25, flags="--storage"),
     Case("consensus/sigterm_restart_after_custodian_crash", 40, TIMING_BUG),

@@ -335,7 +335,7 @@ impl Subscriptions {
 
     async fn install_consumers(&self, settings: &FeedSettings, bucket_id: BucketId) -> Result {
         let consumer_ids = settings.list_consumer_ids(bucket_id);
-        let action = Action::SetConsumers { revision: settings.revision, consumer_ids };
+        let action = Action::InstallConsumers { revision: settings.revision, consumer_ids };
         self.run_in_shards(bucket_id, action).await
     }
 

@@ -348,7 +348,7 @@ impl Context {
             let consumer_ids = active.settings.list_consumer_ids(bucket_id);
             let installed_ids = BTreeSet::from_iter(state.cursors.iter().map(|x| x.consumer_id));
             if state.revision < revision && !installed_ids.iter().eq(&consumer_ids) {
-                _ = run(Action::SetConsumers { revision, consumer_ids }).await?;
+                _ = run(Action::InstallConsumers { revision, consumer_ids }).await?;
             }
             let slowest_position = state.cursors.iter().map(|cursor| cursor.position).min();
             let slowest_position = slowest_position.unwrap_or(state.head);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use groupstore_archive::{ArchiveDisk, ArchiveStore};
 use groupstore_commit_log::{Disk, MonitoredDisk};
@@ -30,13 +30,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// A hung disk must not keep the process from exiting.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One future for each disk that hung during the start, which ends when the disk could start now.
+type Resumptions = FuturesUnordered<BoxFuture<'static, ()>>;
 
 pub struct StorageNode {
     workers: DiskWorkers,
-    /// Those that the start omitted because they hung.
-    stalled_disks: Vec<Arc<dyn Disk>>,
-    io_timeout: Duration,
+    resumptions: Resumptions,
     environment: Environment,
 }
 
@@ -46,22 +47,9 @@ impl StorageNode {
         self.workers.values().map(|worker| (worker.get_directory_id(), worker.volume.disk()))
     }
 
-    /// Resolves once a disk that hung during the start passes a probe in time.
-    pub async fn wait_for_resumed_disk(&self) {
-        // Without a timeout, so that a hung disk occupies only one thread.
-        let waits = self.stalled_disks.iter().map(async |disk| {
-            loop {
-                sleep(PROBE_INTERVAL).await;
-                let start = Instant::now();
-                if probe_disk(&**disk).await.is_ok() && start.elapsed() < self.io_timeout {
-                    return tracing::warn!(
-                        disk = disk.get_name(),
-                        "restarting, to use a disk that has resumed"
-                    );
-                }
-            }
-        });
-        if FuturesUnordered::from_iter(waits).next().await.is_none() {
+    /// Resolves once a disk that hung during the start has resumed.
+    pub async fn wait_for_resumed_disk(&mut self) {
+        if self.resumptions.next().await.is_none() {
             std::future::pending().await
         }
     }
@@ -87,7 +75,44 @@ struct BoundDirectory {
     disk: Arc<dyn Disk>,
 }
 
-/// Returns at least one directory, and the disks that hung. The controller treats an omitted one as a
+/// Returns the directory's index, and `failure_domain` if the directory was in another one before.
+async fn check_directory(
+    controller: &ControllerClient,
+    directory_id: u64,
+    disk: &dyn Disk,
+    failure_domain: &str,
+    map: &ClusterMap,
+) -> Result<(IndexId, Option<String>), MaintenanceError> {
+    let index_id = bind_directory(controller, directory_id, disk).await?;
+    probe_disk(disk).await?;
+    let is_moved = detect_domain_change(disk, directory_id, failure_domain, map).await?;
+    Ok((index_id, is_moved.then(|| failure_domain.to_owned())))
+}
+
+/// Repeats the whole check, so that a restart cannot hang on the same I/O again. It has no timeout, so
+/// that a hung disk occupies only one thread.
+async fn wait_for_resumption(
+    controller: ControllerClient,
+    (directory_id, disk): (u64, Arc<dyn Disk>),
+    failure_domain: String,
+    io_timeout: Duration,
+) {
+    loop {
+        sleep(RECHECK_INTERVAL).await;
+        let Some(map) = controller.get_cached_map() else { continue };
+        let start = Instant::now();
+        let result =
+            check_directory(&controller, directory_id, &*disk, &failure_domain, &map).await;
+        if result.is_ok() && start.elapsed() < io_timeout {
+            return tracing::warn!(
+                disk = disk.get_name(),
+                "restarting, to use a disk that has resumed"
+            );
+        }
+    }
+}
+
+/// Returns at least one directory. The controller treats an omitted one as a
 /// failed disk.
 ///
 /// A registration makes a disk active and restarts its repair delay, so only a disk that has just
@@ -97,19 +122,14 @@ async fn bind_directories(
     disks: Vec<(u64, Arc<dyn Disk>)>,
     failure_domain: &str,
     io_timeout: Duration,
-) -> Result<(Vec<BoundDirectory>, Vec<Arc<dyn Disk>>), MaintenanceError> {
+) -> Result<(Vec<BoundDirectory>, Resumptions), MaintenanceError> {
     let map = retry_until_available(|deadline| controller.fetch_map(deadline)).await;
     let map = &map.map_err(ControllerError::from)?;
     let mut bindings = Vec::new();
     for (directory_id, disk) in disks.iter().cloned() {
         bindings.push(async move {
             let monitored = MonitoredDisk::new(disk.clone(), io_timeout);
-            let bind = async {
-                let index_id = bind_directory(controller, directory_id, &monitored).await?;
-                probe_disk(&monitored).await?;
-                let is_moved = detect_domain_change(&monitored, directory_id, failure_domain, map);
-                Ok((index_id, is_moved.await?.then(|| failure_domain.to_owned())))
-            };
+            let bind = check_directory(controller, directory_id, &monitored, failure_domain, map);
             let binding = tokio::select! {
                 biased;
                 result = bind => result,
@@ -125,19 +145,27 @@ async fn bind_directories(
     }
     let mut directories = Vec::new();
     let mut last_error = io::Error::other("the node has no disk");
-    let mut stalled_disks = Vec::new();
-    for ((_, disk), result) in disks.into_iter().zip(join_all(bindings).await) {
+    let resumptions = Resumptions::new();
+    for (disk, result) in disks.into_iter().zip(join_all(bindings).await) {
         match result {
             Ok(directory) => directories.push(directory),
             Err(MaintenanceError::Io(error)) => {
                 tracing::error!(%error, "cannot open the disk; running without it");
-                stalled_disks.extend((error.kind() == io::ErrorKind::TimedOut).then_some(disk));
+                if error.kind() == io::ErrorKind::TimedOut {
+                    let domain = failure_domain.to_owned();
+                    resumptions.push(Box::pin(wait_for_resumption(
+                        controller.clone(),
+                        disk,
+                        domain,
+                        io_timeout,
+                    )));
+                }
                 last_error = error;
             }
             Err(error) => return Err(error),
         }
     }
-    if directories.is_empty() { Err(last_error.into()) } else { Ok((directories, stalled_disks)) }
+    if directories.is_empty() { Err(last_error.into()) } else { Ok((directories, resumptions)) }
 }
 
 struct OpenedDisks {
@@ -209,7 +237,7 @@ pub async fn start_storage_node(
 ) -> Result<StorageNode, MaintenanceError> {
     let failure_domain = descriptor.get_failure_domain();
     let io_timeout = volume_options.io_timeout;
-    let (directories, stalled_disks) =
+    let (directories, resumptions) =
         bind_directories(controller, disks, failure_domain, io_timeout).await?;
     let index_id = directories[0].index_id;
     let directory_ids = directories.iter().map(|directory| directory.directory_id).collect();
@@ -239,8 +267,7 @@ pub async fn start_storage_node(
     add_storage_handlers(router, workers.values().map(|worker| worker.volume.clone()).collect());
     Ok(StorageNode {
         workers,
-        stalled_disks,
-        io_timeout,
+        resumptions,
         environment: controller.rpc_client().environment().clone(),
     })
 }

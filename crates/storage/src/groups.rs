@@ -71,10 +71,15 @@ impl Volume {
         Ok(file_ids.into_iter().map(GroupId::from).collect())
     }
 
-    /// Returns the groups that had a record list but no file at the start, in ascending order.
+    /// Returns the groups that had a record list but no file at this start, or at an unreported one.
     /// [`Self::delete_group`] removes the list first, so these files were probably lost.
     pub fn get_missing_group_ids(&self) -> &[GroupId] {
         &self.lists.orphaned_ids
+    }
+
+    /// Keeps the next start from reporting [`Self::get_missing_group_ids`] again.
+    pub async fn forget_missing_groups(&self) -> io::Result<()> {
+        self.lists.remove_markers().await
     }
 
     pub async fn get_group_status(&self, group_id: GroupId) -> io::Result<GroupStatus> {
@@ -141,7 +146,12 @@ impl Volume {
         let records = SparseScanner::open(file, ScanMode::Headers).await?;
         // The repair of unreadable bytes starts with a scan that reports them.
         let list = match self.unreadable.find_overlap(group_id, &(0..u64::MAX)) {
-            Some(_) => None,
+            Some(_) => {
+                // A list that is not read could keep the name of a record that is already a hole.
+                self.lists.remove_list(group_id).await?;
+                self.disk.sync_directory().await?;
+                None
+            }
             None => self.lists.read_list(group_id).await?,
         };
         Ok(GroupScanner::new(self.disk_id(), group_id, list.unwrap_or_default(), records))

@@ -18,6 +18,8 @@ use crate::GROUP_FILE_EXTENSION;
 use crate::record_list::{ExtentTable, ListBuilder, RecordList, SmallRecordSizes};
 
 const LIST_FILE_EXTENSION: &str = "list";
+/// An empty file that replaces the list of a missing group until that is reported.
+const MARKER_FILE_EXTENSION: &str = "missing";
 
 fn format_list_name(group_id: GroupId) -> String {
     format_file_name(group_id.into(), LIST_FILE_EXTENSION)
@@ -63,7 +65,7 @@ pub struct ListStore {
     unwritten: Mutex<UnwrittenLists>,
     /// Held while new lists are written, so that none appears after its group was erased.
     write_lock: tokio::sync::Mutex<()>,
-    /// The ascending IDs of the groups whose list had no group file at the start.
+    /// The groups that had a list or a marker, but no file, at the start.
     pub orphaned_ids: Vec<GroupId>,
 }
 
@@ -78,13 +80,28 @@ impl ListStore {
             orphaned_ids: Vec::new(),
         };
         let group_ids = list_file_ids(&*store.disk, GROUP_FILE_EXTENSION).await?;
+        let mut orphaned_ids = list_file_ids(&*store.disk, MARKER_FILE_EXTENSION).await?;
         for file_id in list_file_ids(&*store.disk, LIST_FILE_EXTENSION).await? {
             if group_ids.binary_search(&file_id).is_err() {
+                let marker_name = format_file_name(file_id, MARKER_FILE_EXTENSION);
+                // A full disk must still start.
+                if let Err(error) = store.disk.create_file(&marker_name).await {
+                    tracing::warn!(marker_name, %error, "cannot record a missing group");
+                }
                 store.remove_list(file_id.into()).await?;
-                store.orphaned_ids.push(file_id.into());
+                orphaned_ids.push(file_id);
             }
         }
+        store.orphaned_ids = orphaned_ids.into_iter().map(GroupId::from).collect();
         Ok(store)
+    }
+
+    pub async fn remove_markers(&self) -> io::Result<()> {
+        for group_id in &self.orphaned_ids {
+            let name = format_file_name((*group_id).into(), MARKER_FILE_EXTENSION);
+            remove_if_present(&*self.disk, &name).await?;
+        }
+        Ok(())
     }
 
     /// Must be called for every synced record, in the order of their locations.

@@ -60,7 +60,7 @@ def find_violation():
         state, status = get_erasure_state(), cluster.get_status()
         groups = disk.mount_point.glob("*.list")
         name_count = sum(path.read_bytes().count(b"erased/") for path in groups)
-        return state != "erased", (
+        return state != "erased" or name_count > 0, (
             f"the erasure is {state}; {name_count} erased names remain on the disk; "
             f"health={status['health']} {status['problems']}"
         )

@@ -1,11 +1,13 @@
 """A group file disappears while its node is stopped, and the node is then restarted twice.
 
 Expected: its fragments are rebuilt, as after one restart (`--control`).
+With `--crash` the first stop is a SIGKILL.
 """
 
 import json
 import os
 import signal
+import sys
 import time
 
 from recovery_cluster import IS_CONTROL, Cluster, put_objects, retry_request, run_case, wait_until
@@ -17,7 +19,8 @@ def find_violation():
         retry_request(lambda: client.create_bucket(Bucket="photos"))
         put_objects(client, "photos", {str(number): os.urandom(100_000) for number in range(200)})
         time.sleep(3)
-        cluster.stop_nodes("storage-0", signal_number=signal.SIGTERM)
+        signal_number = signal.SIGKILL if "--crash" in sys.argv else signal.SIGTERM
+        cluster.stop_nodes("storage-0", signal_number=signal_number)
         group = sorted((cluster.directory / "storage-0").glob("*.group"))[1]
         group.unlink()
         if not IS_CONTROL:

@@ -127,7 +127,7 @@ impl Options {
         let disks = Vec::from_iter(disks);
         serve_until_restored(&node.controller, &disks, &*listener).await;
         let mut router = node.create_router(node_id);
-        let storage = start_storage_node(
+        let mut storage = start_storage_node(
             &node.controller,
             node_id,
             node.descriptor.clone(),

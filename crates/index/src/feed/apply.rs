@@ -8,11 +8,11 @@ use groupstore_types::{BucketId, codec};
 
 use super::erasure::{encode_record_range, encode_retention_key, is_key_erased};
 use super::{
-    Action, BodySummary, Checkpoint, Command, ConsumerId, ConsumerRequest, Cursor,
-    DeadLetterChange, DeadLetterId, DeadLetterQueue, Entry, EntryContent, ErasedKey, FeedState,
-    ObjectChange, SEQUENCE_COUNTER_BITS, Sequence, WatchLease, encode_checkpoint_key,
-    encode_entry_key, encode_entry_successor, encode_floor_key, encode_leases_key,
-    encode_state_key,
+    Action, BodySummary, CHECKPOINT_PREFIX, Checkpoint, Command, ConsumerId, ConsumerRequest,
+    Cursor, DeadLetterChange, DeadLetterId, DeadLetterQueue, Entry, EntryContent, ErasedKey,
+    FeedState, ObjectChange, SEQUENCE_COUNTER_BITS, STATE_PREFIX, Sequence, WatchLease,
+    encode_checkpoint_key, encode_entry_key, encode_entry_successor, encode_floor_key,
+    encode_leases_key, encode_state_key,
 };
 use crate::apply::ApplyResult;
 use crate::change::Change;
@@ -69,6 +69,15 @@ impl FeedWriter {
         let mut receipt = Receipt::Done;
         match command.action {
             Action::SetConsumers { revision, consumer_ids } => {
+                feed.set_consumers(revision, &consumer_ids)?;
+            }
+            Action::InstallConsumers { revision, consumer_ids } => {
+                if revision > feed.state.revision
+                    && feed.state.cursors.is_empty()
+                    && !consumer_ids.is_empty()
+                {
+                    feed.raise_head()?;
+                }
                 feed.set_consumers(revision, &consumer_ids)?;
             }
             Action::EnableTimestamps => feed.enable_timestamps()?,
@@ -140,6 +149,15 @@ impl<'a, 'store> Feed<'a, 'store> {
         let time_bits = self.time.unix_time_ms << SEQUENCE_COUNTER_BITS;
         self.state.head = Sequence(time_bits.max(self.state.head.0 + 1));
         self.state.head
+    }
+
+    /// Makes the later sequences exceed all earlier ones of the shard, whatever the clocks did.
+    fn raise_head(&mut self) -> io::Result<()> {
+        let head = &mut self.state.head;
+        self.transaction.scan(STATE_PREFIX, CHECKPOINT_PREFIX, &mut |_, value| {
+            *head = codec::decode::<FeedState>(value)?.head.max(*head);
+            Ok(ScanStep::Next)
+        })
     }
 
     fn append_entry(&mut self, content: EntryContent) {

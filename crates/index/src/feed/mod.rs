@@ -264,6 +264,12 @@ pub enum Action {
     RetainErasedKeys {
         keys: Vec<ErasedKey>,
     },
+    /// Like `SetConsumers`. A feed that had no consumer continues above the sequences of all others,
+    /// one of which may belong to an earlier bucket of the same name.
+    InstallConsumers {
+        revision: u64,
+        consumer_ids: Vec<ConsumerId>,
+    },
 }
 
 /// What the next owner of a consumer starts from.

@@ -168,14 +168,19 @@ fn read_feed(reader: &Reader, query: ReadFeed) -> io::Result<FeedPage> {
     };
     let start = encode_entry_successor(bucket_id, page.next_position);
     let end = encode_entry_successor(bucket_id, state.head);
-    if page.next_position < state.head && max_entry_count > 0 {
+    let mut is_full = max_entry_count == 0;
+    if page.next_position < state.head && !is_full {
         reader.scan(&start, &end, &mut |_, value| {
             page.entries.push(codec::decode(value)?);
-            let is_full = page.entries.len() == max_entry_count.min(MAX_ENTRIES_PER_PAGE);
+            is_full = page.entries.len() == max_entry_count.min(MAX_ENTRIES_PER_PAGE);
             Ok(if is_full { ScanStep::Stop } else { ScanStep::Next })
         })?;
     }
-    page.next_position = page.entries.last().map_or(page.next_position, |entry| entry.sequence);
+    // No entry has the sequence of a head that `InstallConsumers` has raised.
+    page.next_position = match is_full {
+        true => page.entries.last().map_or(page.next_position, |entry| entry.sequence),
+        false => page.next_position.max(state.head),
+    };
     page.has_more = page.next_position < state.head;
     Ok(page)
 }

@@ -267,6 +267,9 @@ impl DiskWorker {
                 warn_rate_limited!(%error, "cannot fence the groups of the previous incarnation");
                 sleep(context.options.compute_retry_delay(4)).await;
             }
+            if let Err(error) = self.volume.forget_missing_groups().await {
+                tracing::warn!(%error, "the next start will report the missing groups again");
+            }
         }
         if let Some(domain) = &self.new_domain {
             // Meanwhile the gateways get the new map, and the PUTs that used the old one commit.
