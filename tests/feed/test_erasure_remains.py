@@ -126,6 +126,23 @@ def test_reclaim_names_the_feeds_that_keep_deleted_names(tmp_path):
         assert 'change feed of bucket="watched"' in run_reclaim(cluster)
 
 
+class ExitCodeError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=ExitCodeError, strict=True, reason="known issue")
+def test_reclaim_fails_if_a_feed_keeps_deleted_names(tmp_path):
+    with FeedCluster(tmp_path) as cluster, WebhookReceiver() as receiver:
+        client, bucket = cluster.create_client(), cluster.create_bucket("notified")
+        subscribe_receiver(receiver, cluster, bucket, 503)
+        client.put_object(Bucket=bucket, Key="photo")
+        client.delete_object(Bucket=bucket, Key="photo")
+        result = cluster.run("admin", "reclaim")
+        assert "Not erased" in result.stdout
+        if result.returncode != 1:
+            raise ExitCodeError(f"exit_code={result.returncode}")
+
+
 def test_erasures_that_wait_for_a_webhook_delay_no_other(tmp_path):
     with FeedCluster(tmp_path) as cluster, WebhookReceiver() as receiver:
         client = cluster.create_client()
