@@ -14,3 +14,6 @@ refuses to delete makes the sweep repeat, and `status` shows the error without t
 **Cost.** One more index query for each listed key that is absent here. The target is listed again every few seconds while it refuses such a deletion.
 
 **Test.** `test_a_sweep_stores_no_erased_name_and_outlasts_a_refused_deletion` in `tests/feed/test_replication_erasure.py`.
+
+**Regressions.** Another tester found that the repeated sweep kept `--prune`, and so deleted later writes at the target, and that it never ended after
+`--keep-deleted` was set. A repeat no longer prunes, and only a failure or a deletion causes one. That file has a test of each.

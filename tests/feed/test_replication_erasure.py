@@ -153,3 +153,34 @@ def test_an_upload_that_ends_after_its_keys_erasure_is_deleted(source, secondary
                 event.set()
         replication.wait_until_caught_up()
         assert replication.list_differences() == {}
+
+
+def erase_during_outage(replication, proxy):
+    """The target then refuses the deletion of the erased key."""
+    replication.put_object("alice/photo")
+    replication.wait_until_caught_up()
+    proxy.is_partitioned = True
+    erase_prefix(replication, "alice/")
+    proxy.refuse_requests(["DELETE"], "alice", Refusal(403, "AccessDenied"))
+    proxy.is_partitioned = False
+    replication.source.wait_for_feed(replication.bucket, lambda x: "403" in (x["error"] or ""))
+
+
+def test_a_refused_deletion_of_an_erased_key_repeats_no_prune(source, secondary):
+    with replicate_through_proxy(source, secondary) as (replication, proxy):
+        client, bucket = replication.destination_client, replication.bucket
+        erase_during_outage(replication, proxy)
+        client.put_object(Bucket=bucket, Key="earlier")
+        replication.start("--resync", "--prune")
+        wait_until(lambda: "earlier" not in list_keys(client, bucket))
+        client.put_object(Bucket=bucket, Key="later")
+        proxy.inspect_request = lambda request: None
+        replication.wait_until_caught_up()
+        assert list_keys(client, bucket) == ["later"]
+
+
+def test_keep_deleted_ends_the_sweeps_for_an_erased_key(source, secondary):
+    with replicate_through_proxy(source, secondary, hides_groupstore=True) as (replication, proxy):
+        erase_during_outage(replication, proxy)
+        replication.start("--keep-deleted").wait_until_caught_up()
+        assert list_keys(replication.destination_client, replication.bucket) == ["alice/photo"]

@@ -308,7 +308,8 @@ impl Replicator {
     /// Returns the error of a key of `page`.
     fn finish_sweep_page(&mut self, page: SweptPage) -> Option<String> {
         if page.needs_repetition {
-            Sweep::repeat(&mut self.state.sweep, page.key_error.is_some());
+            // A repeated prune would delete what the target has received since the command.
+            Sweep::request(&mut self.state.sweep, false);
         }
         Sweep::advance(&mut self.state.sweep, page.last_key);
         page.skip_reasons.into_iter().for_each(|reason| self.count_skip(reason));

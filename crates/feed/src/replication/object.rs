@@ -486,6 +486,10 @@ impl Replication {
             Plan::PutObject(_) if self.is_seeded_copy(state).await? => {
                 return Ok(AttemptResult::Skipped(SEEDED_COPY_REASON.into()));
             }
+            // The sweep takes `Done` for a deletion.
+            Plan::Nothing | Plan::Superseded if attempt.intent_sender.is_none() => {
+                return Ok(AttemptResult::Ignored);
+            }
             Plan::Nothing => {}
             Plan::Ignore => return Ok(AttemptResult::Ignored),
             Plan::Superseded => get_event_counter("replication_superseded").inc(),

@@ -49,12 +49,6 @@ enum LocalState {
 }
 
 impl Sweep {
-    /// Requests another sweep, which prunes only if this one does and `has_failed`.
-    pub fn repeat(sweep: &mut Option<Self>, has_failed: bool) {
-        let prunes = has_failed && sweep.as_ref().is_some_and(|sweep| sweep.prunes);
-        Self::request(sweep, prunes);
-    }
-
     pub fn request(sweep: &mut Option<Self>, prunes: bool) {
         let new_sweep = Self { start_after: String::new(), prunes, successor: None };
         match sweep {
