@@ -10,6 +10,9 @@ arrived first, and created one.
 
 **Fix.** A row that came from the target is compared with that record too, and then handled as after a deletion.
 
+**Still open.** In a versioned bucket that write stays as a noncurrent version, until the prefix is erased again. Only the gateway could refuse it,
+with a lookup for each replicated write, which was not tried. The same test file has the expected failure.
+
 **Cost.** One more index query for each write that a two-way site receives.
 
 **Test.** `test_an_erasure_wins_over_the_earlier_changes_of_the_other_site` in `tests/feed/test_replication_erasure.py`.

@@ -10,7 +10,10 @@ key shows them, unless it names the key or one of its directories below that obj
 **Fix.** Without the name the key cannot be deleted, and with it there can be no receipt. So the erasure waits for a target other than a groupstore
 if such a key's parent exists here. If the parent is erased too, the sweep lists the target again after its deletions.
 
-**Still open.** A parent that only MinIO has, also as an older version, hides the key from that sweep.
+**Still open.** A parent that only MinIO has, also as an older version, hides the key from that sweep, and so does one that is written
+after the erasure. A late PUT of such a key stays too. Waiting for every key with a `/`, or for all rechecks, would hold receipts back in every outage.
+`tests/feed/test_minio_erasure.py` has the expected failure. It also tests two regressions that another tester found: the wait did not end while the
+target lagged, and the receipt omitted a receiver that had missed events before the wait.
 
 **Cost.** Such an erasure stays `removing` while the target is unreachable, and `status` names the cause. A sweep that deletes erased keys at such a store runs twice.
 

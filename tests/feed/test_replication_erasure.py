@@ -10,7 +10,7 @@ from site_proxy import Refusal, SiteProxy
 
 from file_search import create_marker, list_files_with
 from local_cluster import wait_until
-from s3_clients import list_keys
+from s3_clients import list_keys, set_versioning
 
 # A shard's replication leaves further changes in the feed.
 MAX_TASK_COUNT = 256
@@ -184,3 +184,24 @@ def test_keep_deleted_ends_the_sweeps_for_an_erased_key(source, secondary):
         erase_during_outage(replication, proxy)
         replication.start("--keep-deleted").wait_until_caught_up()
         assert list_keys(replication.destination_client, replication.bucket) == ["alice/photo"]
+
+
+class ReturnedVersionError(AssertionError):
+    """The known issue itself, and no failure of a test's set-up."""
+
+
+@pytest.mark.xfail(raises=ReturnedVersionError, strict=True, reason="known issue")
+def test_the_other_sites_earlier_change_leaves_no_version_of_an_erased_key(sites):
+    forward, backward = sites.forward, sites.backward
+    set_versioning(forward.source_client, forward.bucket, "Enabled")
+    forward.put_object("alice/photo", b"erased")
+    sites.check_convergence()
+    sites.forward_proxy.is_partitioned = sites.backward_proxy.is_partitioned = True
+    backward.set_tag("alice/photo", "new")
+    erase_prefix(forward, "alice/")
+    sites.backward_proxy.is_partitioned = False
+    backward.wait_until_caught_up()
+    sites.forward_proxy.is_partitioned = False
+    assert sites.check_convergence() == {}
+    if forward.source_client.list_object_versions(Bucket=forward.bucket).get("Versions"):
+        raise ReturnedVersionError("the erased bytes are a noncurrent version")

@@ -3,6 +3,8 @@
 //! Invariant: it may be interrupted, repeated, or run by two workers at once. Each shard stops
 //! removing once any of them has closed the erasure there.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_controller::erasures::{PrefixResult, Removal, RemovalResult};
 use groupstore_feed::{SubscriptionKind, Subscriptions};
@@ -15,6 +17,7 @@ use groupstore_index::protocol::{Command, KeyVersion, ListPage, ListQuery, Recei
 use groupstore_index::queries::ShardQuery;
 use groupstore_index::rows::VersionSummary;
 use groupstore_types::{BucketId, ShardId};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::error::Result;
@@ -61,6 +64,7 @@ pub async fn remove_changes(
     removal: Removal,
     prefixes: Vec<PrefixResult>,
     wait_deadline: Instant,
+    late_targets: &Mutex<BTreeSet<String>>,
 ) -> Result<RemovalResult> {
     let Removal { bucket_id, prefixes: names, .. } = &removal;
     let site_names = (subscriptions.fetch_settings().await?.subscriptions.into_iter())
@@ -68,8 +72,10 @@ pub async fn remove_changes(
         .filter(|subscription| matches!(subscription.kind, SubscriptionKind::Replication(_)))
         .map(|subscription| subscription.target_name)
         .collect();
-    let late_target_names =
-        subscriptions.erase_changes(*bucket_id, bucket_name, names, wait_deadline).await?;
+    subscriptions
+        .erase_changes(*bucket_id, bucket_name, names, wait_deadline, late_targets)
+        .await?;
+    let late_target_names = late_targets.lock().clone();
     Ok(RemovalResult { prefixes, site_names, late_target_names })
 }
 

@@ -161,9 +161,12 @@ impl Worker {
 
     async fn retry_removal(&self, key: ErasureKey) {
         let mut wait_deadline = None;
+        let late_targets = Mutex::default();
         for attempt_index in 0_u64.. {
             let start = Instant::now();
-            let Err(error) = self.run_removal(key, &mut wait_deadline).await else { break };
+            let Err(error) = self.run_removal(key, &mut wait_deadline, &late_targets).await else {
+                break;
+            };
             warn_rate_limited!(id = %key.id, %error, "the removal of an erasure will be retried");
             let expires_at =
                 Instant::now() + start.elapsed().min(REQUEST_TIMEOUT) + 4 * POLL_INTERVAL;
@@ -175,8 +178,14 @@ impl Worker {
     }
 
     /// Holds the prefixes only together with a slot, which bounds the memory of waiting removals.
-    /// All attempts share `wait_deadline`, until which the targets can receive the changes.
-    async fn run_removal(&self, key: ErasureKey, wait_deadline: &mut Option<Instant>) -> Result {
+    /// All attempts share `wait_deadline`, until which the targets can receive the changes, and
+    /// `late_targets`.
+    async fn run_removal(
+        &self,
+        key: ErasureKey,
+        wait_deadline: &mut Option<Instant>,
+        late_targets: &Mutex<BTreeSet<String>>,
+    ) -> Result {
         let fetch_removal = || self.client.run_query::<Option<Removal>>(Query::GetRemoval(key));
         let version_slot = self.version_slots.acquire().await;
         let Some(removal) = fetch_removal().await? else { return Ok(()) };
@@ -189,9 +198,15 @@ impl Worker {
         let Some(removal) = fetch_removal().await? else { return Ok(()) };
         let Some(erasure) = self.client.fetch_erasure(key.id).await? else { return Ok(()) };
         let bucket_name = &erasure.bucket_name;
-        let result =
-            remove_changes(&self.subscriptions, bucket_name, removal, prefixes, wait_deadline)
-                .await?;
+        let result = remove_changes(
+            &self.subscriptions,
+            bucket_name,
+            removal,
+            prefixes,
+            wait_deadline,
+            late_targets,
+        )
+        .await?;
         Ok(self.client.run_command(Command::FinishRemoval { key, result }).await?)
     }
 

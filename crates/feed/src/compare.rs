@@ -105,7 +105,7 @@ fn stream_items<F: Future<Output = TargetResult<RemotePage>>>(
 }
 
 impl Comparison<'_> {
-    async fn list_local_objects(&self, start_after: String) -> TargetResult<RemotePage> {
+    pub(crate) async fn list_local_objects(&self, start_after: String) -> TargetResult<RemotePage> {
         let start = format!("{start_after}\0").into();
         let query = ListQuery { start, ..ListQuery::new(self.bucket_id, "", PAGE_SIZE) };
         let attempt = |deadline| self.index.list_items::<ObjectSummary>(query.clone(), deadline);

@@ -20,6 +20,7 @@ use groupstore_index::feed::{
 use groupstore_index::protocol::{Outcome, Receipt, Rejection};
 use groupstore_index::queries::GetVersion;
 use groupstore_types::{BucketId, ObjectKey, ShardId, codec};
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -49,6 +50,7 @@ struct ShardErasure<'a> {
     bucket_id: BucketId,
     prefixes: &'a PrefixSet,
     settings: &'a FeedSettings,
+    late_targets: &'a Mutex<BTreeSet<String>>,
 }
 
 pub fn compute_key_digest(index: &IndexClient, bucket_id: BucketId, key: &str) -> KeyDigest {
@@ -98,19 +100,26 @@ fn derive_digest(index: &IndexClient, scope: &[u8]) -> KeyDigest {
 impl Subscriptions {
     /// Removes the entries, dead letters and replication tasks of the keys under `prefixes` that no
     /// longer exist, also from the feeds of earlier buckets with `bucket_name`. It first gives the
-    /// consumers until `wait_deadline` to deliver them, and returns the targets that have not. Those
-    /// are told of the erasure, and so is a watcher that is behind.
+    /// consumers until `wait_deadline` to deliver them, and adds those that have not to `late_targets`,
+    /// also if it then fails. Those are told of the erasure, and so is a watcher that is behind.
     pub async fn erase_changes(
         &self,
         bucket_id: BucketId,
         bucket_name: &str,
         prefixes: &PrefixSet,
         wait_deadline: Instant,
-    ) -> Result<BTreeSet<String>, SubscriptionError> {
+        late_targets: &Mutex<BTreeSet<String>>,
+    ) -> Result<(), SubscriptionError> {
         let settings = &self.fetch_settings().await?;
         let erasures = self.index.list_shards().map(|shard_id| async move {
-            let create_erasure =
-                |bucket_id| ShardErasure { client: self, shard_id, bucket_id, prefixes, settings };
+            let create_erasure = |bucket_id| ShardErasure {
+                client: self,
+                shard_id,
+                bucket_id,
+                prefixes,
+                settings,
+                late_targets,
+            };
             let mut erasures = vec![create_erasure(bucket_id)];
             for feed in self.index.query(shard_id, ListFeeds, self.compute_deadline()).await? {
                 let erasure = create_erasure(feed.bucket_id);
@@ -124,7 +133,7 @@ impl Subscriptions {
             }
             try_join_all(erasures.into_iter().map(|erasure| erasure.run(wait_deadline))).await
         });
-        Ok(try_join_all(erasures).await?.into_iter().flatten().flatten().collect())
+        try_join_all(erasures).await.map(drop)
     }
 
     /// Whether the target of `subscription` is still being checked for a late write.
@@ -157,11 +166,19 @@ impl Subscriptions {
     pub async fn trim_feeds(&self) -> Result<BTreeSet<BucketId>, SubscriptionError> {
         let settings = &self.fetch_settings().await?;
         let prefixes = &PrefixSet::new(vec![String::new()]).expect("one empty prefix is valid");
+        let late_targets = &Mutex::default();
         let trims = self.index.list_shards().map(|shard_id| async move {
             let mut bucket_ids = Vec::new();
             let feeds = self.index.query(shard_id, ListFeeds, self.compute_deadline()).await?;
             for BucketFeed { bucket_id, state } in feeds {
-                let feed = ShardErasure { client: self, shard_id, bucket_id, prefixes, settings };
+                let feed = ShardErasure {
+                    client: self,
+                    shard_id,
+                    bucket_id,
+                    prefixes,
+                    settings,
+                    late_targets,
+                };
                 let trim = Action::Trim { retention_ms: u64::MAX };
                 while feed.run_action(trim.clone()).await? == Ok(Receipt::CleanupPending) {}
                 bucket_ids.extend(feed.has_erased_keys(state.head).await?.then_some(bucket_id));
@@ -173,7 +190,7 @@ impl Subscriptions {
 }
 
 impl ShardErasure<'_> {
-    async fn run(self, wait_deadline: Instant) -> Result<Vec<String>, SubscriptionError> {
+    async fn run(self, wait_deadline: Instant) -> Result<(), SubscriptionError> {
         let Self { client, shard_id, bucket_id, .. } = self;
         let query = ReadFeed { bucket_id, position: None, max_entry_count: 0 };
         let head =
@@ -195,18 +212,23 @@ impl ShardErasure<'_> {
         while let Some(page) = self.read_erased_entries(&mut position, last_sequence).await? {
             for late in self.list_subscriptions().filter(|x| late_targets.contains(&x.target_name))
             {
-                self.record_keys(late, &page.change_timestamps).await?;
+                // What remains of the entries that it has read is in its checkpoint or dead letters.
+                let position = self.fetch_consumer(late).await?.map(|saved| saved.position);
+                let is_unread = position < page.sequences.last().copied();
+                self.record_keys(late, &page.change_timestamps, is_unread).await?;
             }
+            self.late_targets.lock().extend(late_targets.iter().cloned());
             _ = self.run_action(Action::EraseEntries { sequences: page.sequences }).await?;
         }
         self.record_prefixes().await?;
         // Only now can no consumer turn one of those entries into a task or a dead letter.
         for subscription in self.list_subscriptions() {
             if self.erase_pending_keys(subscription).await? {
-                late_targets.push(subscription.target_name.clone());
+                self.late_targets.lock().insert(subscription.target_name.clone());
             }
         }
-        Ok(late_targets)
+        self.late_targets.lock().extend(late_targets);
+        Ok(())
     }
 
     fn list_subscriptions(&self) -> impl Iterator<Item = &Subscription> {
@@ -278,12 +300,13 @@ impl ShardErasure<'_> {
         &self,
         subscription: &Subscription,
         timestamps: &BTreeMap<String, u64>,
+        may_be_pending: bool,
     ) -> Result<(), SubscriptionError> {
         let SubscriptionKind::Replication(rule) = &subscription.kind else { return Ok(()) };
         if !rule.replicates_deletions || timestamps.is_empty() {
             return Ok(());
         }
-        if self.has_unlisted_key(subscription, timestamps.keys()).await? {
+        if may_be_pending && self.has_unlisted_key(subscription, timestamps.keys()).await? {
             sleep(UNLISTED_KEY_DELAY).await;
             return Err(SubscriptionError::Invalid(format!(
                 "target={:?} has not received the deletion of a key below another object, which MinIO \
@@ -463,7 +486,7 @@ impl ShardErasure<'_> {
                 had_letters = true;
                 let timestamps = (page.iter())
                     .filter_map(|letter| get_letter_key(letter).zip(find_change_timestamp(letter)));
-                self.record_keys(subscription, &timestamps.collect()).await?;
+                self.record_keys(subscription, &timestamps.collect(), true).await?;
                 let ids = page.into_iter().map(|letter| letter.id).collect();
                 _ = self.run_action(Action::EraseDeadLetters { consumer_id, ids }).await?;
             }
@@ -505,7 +528,7 @@ impl ShardErasure<'_> {
                 sleep(FULL_CHECKPOINT_DELAY).await;
                 continue;
             }
-            self.record_keys(subscription, &state.list_change_timestamps(&keys)).await?;
+            self.record_keys(subscription, &state.list_change_timestamps(&keys), true).await?;
             let late_writes = keys.iter().map(|key| (key.clone(), state.list_late_writes(key)));
             self.record_late_writes(late_writes.collect()).await?;
             let compute_digest =

@@ -205,6 +205,7 @@ fn a_scan_keeps_the_copies_of_objects_that_format_4_removed_without_a_record() -
 {
     for is_other_store in [false, true] {
         let mut world = start_cluster_with_target(2, is_other_store)?;
+        world.targets.state.lock().hides_keys = is_other_store;
         world.call_gateway(|gateway| {
             gateway.set_versioning(FEED_BUCKET, FEED_BUCKET_ID, Versioning::Enabled)
         })?;
@@ -321,9 +322,11 @@ fn the_erasure_of_a_key_with_a_late_write_keeps_other_writes() -> anyhow::Result
     let late_targets = world.call_gateway(|gateway| async move {
         let prefixes = PrefixSet::new(vec!["erased".into()]).expect("one prefix is valid");
         let subscriptions = gateway.create_subscriptions();
-        let erasure =
-            subscriptions.erase_changes(FEED_BUCKET_ID, FEED_BUCKET, &prefixes, Instant::now());
-        Ok(erasure.await?)
+        let late_targets = parking_lot::Mutex::default();
+        subscriptions
+            .erase_changes(FEED_BUCKET_ID, FEED_BUCKET, &prefixes, Instant::now(), &late_targets)
+            .await?;
+        Ok(late_targets.into_inner())
     })?;
     ensure!(late_targets.contains("site"), "the erased key had no recheck");
     check_target_after_rechecks(&mut world, &other_object)

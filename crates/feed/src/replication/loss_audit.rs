@@ -1,7 +1,7 @@
 //! Protects the copies of the objects that a release before 0.5.0 removed as unreadable.
 //!
 //! Those releases kept no record of the removal, so a scan would take it for a lost deletion. A
-//! replication that ran under one of them therefore lists its target once, and records each copy
+//! replication that ran under one of them therefore searches its target once, and records each copy
 //! that may be the last one. Until then, a scan spares all such copies.
 
 use std::time::Duration;
@@ -20,7 +20,7 @@ use super::sweep::MAX_CONCURRENT_LOOKUPS;
 use super::{Replicator, SWEEP_SHARD_ID, State};
 use crate::consumer::{compute_backoff, run_action};
 use crate::erasure::compute_record_digest;
-use crate::{RemoteItem, RemoteKey, RemoteObject, TargetError, TargetResult};
+use crate::{Comparison, RemoteItem, RemoteKey, RemoteObject, TargetError, TargetResult};
 
 pub const UNRECORDED_LOSS_REASON: &str = "a release before 0.5.0 may have removed it here as \
     unreadable, so the target may have the last copy; `replicate --resync --prune` discards that";
@@ -104,7 +104,19 @@ impl Replication {
 
     async fn audit_page(&self, start_after: &str, is_retry: bool) -> TargetResult<Option<String>> {
         let is_groupstore = self.get_target_site_id().await?.is_some();
-        let page = self.list_target(start_after, is_retry).await?;
+        // At another store only a key with a row is at risk, and MinIO does not list all keys.
+        let page = if is_groupstore {
+            self.list_target(start_after, is_retry).await?
+        } else {
+            let (index, bucket_id) = (self.objects.index(), self.subscription.bucket_id);
+            let comparison =
+                Comparison { index, bucket_id, site: &*self.site, checks_metadata: false };
+            match comparison.list_local_objects(start_after.into()).await {
+                // The bucket is deleted.
+                Err(TargetError::Rejected(_)) => return Ok(None),
+                result => result?,
+            }
+        };
         let last_key = page.items.last().filter(|_| page.is_truncated).map(|item| item.key.clone());
         let audits = stream::iter(page.items).map(|item| self.audit_object(item, is_groupstore));
         audits.buffered(MAX_CONCURRENT_LOOKUPS).try_collect::<()>().await?;
@@ -117,7 +129,10 @@ impl Replication {
         let object = ObjectKey { bucket_id, key: item.key };
         let row = self.find_row(&object).await?;
         let is_suspect = match &row {
-            Some(row) => row.version.is_some() && row.value.digest.etag.to_string() != item.etag,
+            Some(row) => {
+                row.version.is_some()
+                    && (!is_groupstore || row.value.digest.etag.to_string() != item.etag)
+            }
             None => is_groupstore && self.rule.replicates_deletions,
         };
         if !is_suspect {

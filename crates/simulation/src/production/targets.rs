@@ -50,6 +50,8 @@ pub struct TargetState {
     pub fixed_transfer_time: Option<Duration>,
     /// Whether the second site is a store without fences and origins.
     pub is_other_store: bool,
+    /// Whether its listings are empty, as MinIO's are for the keys below another object.
+    pub hides_keys: bool,
     pub deliveries: BTreeMap<String, Vec<Delivery>>,
     /// The webhook refuses the events of these keys, and records the time of each attempt.
     pub refused_keys: BTreeMap<String, Vec<Instant>>,
@@ -233,11 +235,10 @@ impl Site for Targets {
     async fn list_objects(&self, start_after: &str) -> TargetResult<RemotePage> {
         let range = (Bound::Excluded(start_after.to_owned()), Bound::Unbounded);
         self.send_request(move |state| {
-            let mut items = state.objects.range(range).map(|(key, object)| RemoteItem {
-                key: key.clone(),
-                size: object.size,
-                etag: object.etag.clone(),
-            });
+            let mut items =
+                state.objects.range(range).filter(|_| !state.hides_keys).map(|(key, object)| {
+                    RemoteItem { key: key.clone(), size: object.size, etag: object.etag.clone() }
+                });
             let page_items = items.by_ref().take(MAX_LISTED_KEYS).collect();
             Ok(RemotePage { items: page_items, is_truncated: items.next().is_some() })
         })

@@ -1,0 +1,120 @@
+"""Erasures of the keys that MinIO does not list, because they continue another object's key."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from feed_cluster import FeedCluster
+from minio_server import MinioServer
+from replicated_bucket import replicate_through_proxy
+from watch_command import start_watch
+from webhook_receiver import WebhookReceiver, set_rules
+
+from local_cluster import wait_until
+from s3_clients import set_versioning
+
+HIDDEN_KEY = "photo/1/thumbnail"
+
+
+class RemainingObjectError(AssertionError):
+    """The known issue itself, and no failure of a test's set-up."""
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with MinioServer(tmp_path_factory.mktemp("minio")) as running:
+        yield running
+
+
+def start_erasure(replication, *prefixes):
+    """Returns a function that reads the erasure's document."""
+    scopes = [f"{replication.bucket}/{prefix}" for prefix in prefixes]
+    options = ["--delivery-timeout=1s", "--deadline=0s", "--no-wait"]
+    erasure_id = replication.source.read_json("admin", "erase", *scopes, *options)["id"]
+    return lambda: replication.source.read_json("admin", "get-erasure", erasure_id)
+
+
+def has_hidden_key(replication):
+    client = replication.destination_client
+    try:
+        client.get_object(Bucket=replication.bucket, Key=HIDDEN_KEY)["Body"].read()
+    except client.exceptions.NoSuchKey:
+        return False
+    return True
+
+
+def test_an_erasure_does_not_wait_for_a_deletion_that_the_target_has(tmp_path, minio):
+    with (
+        FeedCluster(tmp_path, "--shards=1") as source,
+        replicate_through_proxy(source, minio) as (replication, proxy),
+        start_watch(source, replication.bucket),
+    ):
+        for key in ["photo/1", HIDDEN_KEY]:
+            replication.put_object(key)
+        replication.wait_until_caught_up()
+        # Each attempt for that key is slow, and its next change is already pending.
+        proxy.inspect_request = lambda x: time.sleep(3) if "lagging" in x.path else None
+        replication.put_object("lagging")
+        is_stopped = threading.Event()
+
+        def write_objects():
+            while not is_stopped.wait(0.2):
+                replication.put_object("lagging", str(time.monotonic()).encode())
+
+        with ThreadPoolExecutor() as pool:
+            writes = pool.submit(write_objects)
+            try:
+                read_erasure = start_erasure(replication, "photo/1/")
+                wait_until(lambda: read_erasure()["state"] != "removing", 60)
+            finally:
+                is_stopped.set()
+            writes.result()
+        assert not has_hidden_key(replication)
+
+
+def test_a_receipt_names_the_receiver_that_missed_events_before_the_wait(cluster, minio):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy), WebhookReceiver() as hook:
+        client, bucket = replication.source_client, replication.bucket
+        for key in ["photo/1", HIDDEN_KEY, *(f"alice/{number}" for number in range(20))]:
+            replication.put_object(key)
+        replication.wait_until_caught_up()
+        hook.create_target(cluster)
+        set_rules(client, bucket, hook.create_rule("s3:ObjectRemoved:*"))
+        hook.status, proxy.is_partitioned = 503, True
+        read_erasure = start_erasure(replication, "photo/1/", "alice/")
+        wait_until(lambda: "does not list" in cluster.run("status").stdout)
+        hook.status = 200
+        cluster.wait_for_feed(bucket, lambda x: x["target"] == hook.name and x["is_caught_up"])
+        proxy.is_partitioned = False
+        wait_until(lambda: read_erasure()["state"] == "erased")
+        assert len(hook.list_records()) < 21 and hook.name in read_erasure()["targets_with_a_gap"]
+
+
+@pytest.mark.xfail(raises=RemainingObjectError, strict=True, reason="known issue")
+@pytest.mark.parametrize("trigger", ["deleted parent", "late write"])
+def test_an_erasure_reaches_a_key_that_no_listing_shows(cluster, minio, trigger):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        set_versioning(replication.destination_client, replication.bucket, "Enabled")
+        replication.put_object("photo/1")
+        replication.wait_until_caught_up()
+        if trigger == "late write":
+            proxy.hold_next("PUT")
+        replication.put_object(HIDDEN_KEY)
+        replication.wait_until_caught_up()
+        if trigger == "late write":
+            replication.delete_object(HIDDEN_KEY)
+            replication.wait_until_caught_up()
+        else:
+            # Its delete marker still hides the key.
+            replication.delete_object("photo/1")
+            replication.wait_until_caught_up()
+            proxy.is_partitioned = True
+        read_erasure = start_erasure(replication, "photo/1/")
+        wait_until(lambda: read_erasure()["state"] == "erased")
+        proxy.is_partitioned = False
+        if trigger == "late write":
+            proxy.forward_request(proxy.held_request)
+        replication.start("--resync").wait_until_caught_up()
+        if has_hidden_key(replication):
+            raise RemainingObjectError(f"MinIO serves key={HIDDEN_KEY}")
