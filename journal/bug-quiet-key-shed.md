@@ -9,7 +9,7 @@
 **Fix.** The share counts slots, also those of later chunks, and each chunk uses the current share. That still failed about one run in 12:
 a gateway's limit starts at 128 MiB, so the first burst of chunks filled the disks' queues for over a second, and photos timed out behind it.
 A lower initial limit refused small uploads on disks with slow syncs, and was reverted. Now only chunks of over 256 KiB are bounded by
-[what the disks have recently stored](bug-uploads-hang-at-onset.md), and quiet keys may exceed that by a quarter.
+[what the disks have recently stored](bug-uploads-hang-at-onset.md), and quiet keys may exceed that by an eighth.
 
 **Cost.** That of the write window.
 

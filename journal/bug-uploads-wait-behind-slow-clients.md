@@ -9,7 +9,7 @@ If photos also flowed, 450 phones were refused instead. And when four idle acces
 Quiet keys bypassed both bounds, with any number of bytes.
 
 **Fix.** A head holds a forecast only while most recent clients, by their bytes, were fast. Otherwise an upload waits for one when it has sent 80 KiB quickly, and never after 256 KiB.
-No wait is extended: at its deadline an upload is refused, or admitted if all fast clients before it have paused. Quiet keys share a further quarter of each bound.
+No wait is extended: at its deadline an upload is refused, or admitted if all fast clients before it have paused. Quiet keys share a further eighth of each bound. With a quarter, some uploads waited for memory and took 2.6 s.
 All 1,000 phones then got `100 Continue` within 0.3 s, and no photo was refused.
 
 **Cost.** Just after a period of slow clients, an overload is refused after `100 Continue` instead of before it.

@@ -23,9 +23,9 @@ NO_RETRIES = {"total_max_attempts": 1}
 
 
 @contextlib.contextmanager
-def start_slow_cluster(directory, disk_bandwidth, memory_budget_mib):
+def start_slow_cluster(directory, disk_bandwidth, memory_budget_mib, *arguments):
     """Yields a client without retries, and checks the gateway's memory afterward."""
-    arguments = "--gateways=1", f"--gateway-args=--memory-budget={memory_budget_mib}MiB"
+    arguments += "--gateways=1", f"--gateway-args=--memory-budget={memory_budget_mib}MiB"
     with LocalCluster(directory, *arguments, f"--disk-bandwidth={disk_bandwidth}") as cluster:
         create_client(cluster).create_bucket(Bucket="photos")
         yield create_client(cluster, retries=NO_RETRIES, max_pool_connections=50)
@@ -79,6 +79,14 @@ def test_lone_upload_completes_on_very_slow_disks(tmp_path):
     """Eight chunks at once would take these disks longer than a request's timeout."""
     body = 5 * VIDEO
     with start_slow_cluster(tmp_path, "4MB", 4096) as client:
+        client.put_object(Bucket="photos", Key="source", Body=body)
+        assert client.head_object(Bucket="photos", Key="source")["ContentLength"] == len(body)
+
+
+def test_lone_upload_completes_on_few_slow_disks(tmp_path):
+    """Each disk gets a copy of every chunk, so two at once would take longer than a timeout."""
+    body = 2 * VIDEO
+    with start_slow_cluster(tmp_path, "5MB", 4096, "--storage-nodes=3") as client:
         client.put_object(Bucket="photos", Key="source", Body=body)
         assert client.head_object(Bucket="photos", Key="source")["ContentLength"] == len(body)
 

@@ -5,6 +5,7 @@ from case_runner import Case, parametrize_cases, run_case
 
 @parametrize_cases(
     Case("overload/spike_stalls_writes", 60),
+    Case("overload/late_answers_when_saturated", 30),
     Case("overload/batch_deletes_overload", 30),
 )
 def test_case(case, tmp_path):

@@ -20,6 +20,8 @@ pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(1000);
 pub const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_millis(1300);
 /// Unless the gate is shedding, a chunk of a long upload lets new requests pass for this long.
 pub const CHUNK_YIELD_DURATION: Duration = Duration::from_millis(500);
+/// An upload has more chunks in flight only after one that was this fast, so two fit in a timeout.
+pub const MAX_UNDELAYED_CHUNK_LATENCY: Duration = Duration::from_millis(600);
 /// A chunk of a long upload is written this often, if the storage nodes are busy but store others.
 pub const MAX_CHUNK_ATTEMPT_COUNT: usize = 5;
 pub const CHUNK_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -56,7 +58,7 @@ pub const THROUGHPUT_TIME_CONSTANT: Duration = Duration::from_millis(700);
 /// It may always send this many bytes.
 pub const MIN_WRITE_WINDOW_LENGTH: usize = 16 << 20;
 /// Quiet access keys may exceed each of these bounds by the bound divided by this.
-pub const QUIET_POOL_DIVISOR: usize = 4;
+pub const QUIET_POOL_DIVISOR: usize = 8;
 /// An upload is expected to need the memory for what its client sends in this time.
 pub const FORECAST_DURATION: Duration = Duration::from_secs(2);
 /// A client that has sent nothing for this long is expected to send nothing more.
@@ -165,6 +167,8 @@ pub const MAX_PARTIAL_CHUNK_SIXTEENTHS: usize = 8;
 /// fragments of chunks, so that the bytes in the pool can always leave it.
 pub const NEW_TRANSFER_SIXTEENTHS: usize = 11;
 pub const RUNNING_TRANSFER_SIXTEENTHS: usize = 13;
+/// The forecasts of uploads may fill this much. A chunk's plaintext can outlive its encoding.
+pub const FORECAST_SIXTEENTHS: usize = 10;
 /// Uploads that wait for memory may need this multiple of the upload pool for their next chunks, for
 /// this long. After that, new uploads are refused while they need more than the gate's limit allows,
 /// or than the pool divided by [`STANDING_BACKLOG_DIVISOR`].

@@ -19,7 +19,7 @@ use super::key_memory::KeyMemory;
 use super::throughput::ThroughputPool;
 use crate::RefusalReason;
 use crate::thresholds::{
-    BATCH_POOL_SIXTEENTHS, DOCUMENT_POOL_SIXTEENTHS, DOWNLOAD_POOL_SIXTEENTHS,
+    BATCH_POOL_SIXTEENTHS, DOCUMENT_POOL_SIXTEENTHS, DOWNLOAD_POOL_SIXTEENTHS, FORECAST_SIXTEENTHS,
     MAX_CACHE_SIXTEENTHS, MIN_WRITE_WINDOW_LENGTH, NEW_TRANSFER_SIXTEENTHS,
     RUNNING_TRANSFER_SIXTEENTHS, UPLOAD_POOL_SIXTEENTHS,
 };
@@ -44,7 +44,7 @@ impl BodyMemory {
         let sixteenth = total_bytes / 16;
         let uploads = MemoryPool::new(UPLOAD_POOL_SIXTEENTHS * sixteenth);
         Self {
-            upload_forecasts: UploadForecasts::new(uploads.get_max_used_bytes(Stage::New)),
+            upload_forecasts: UploadForecasts::new(uploads.get_sixteenths(FORECAST_SIXTEENTHS)),
             write_window: ThroughputPool::new(MIN_WRITE_WINDOW_LENGTH),
             uploads,
             upload_backlog: UploadBacklog::new(UPLOAD_POOL_SIXTEENTHS * sixteenth),

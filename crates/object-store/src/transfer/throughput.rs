@@ -68,6 +68,11 @@ impl ThroughputPool {
         self.quiet_pool.set_capacity(capacity / QUIET_POOL_DIVISOR);
     }
 
+    /// Whether the recently recorded bytes exceed `min_capacity`.
+    pub fn has_grown(&self) -> bool {
+        self.refresh_pool().get_sixteenths(16) > self.min_capacity
+    }
+
     /// Waits in arrival order.
     pub async fn wait_for_bytes(&self, length: usize, has_quiet_key: bool) -> Reservation {
         tokio::select! {
@@ -108,5 +113,5 @@ async fn quiet_keys_pass_a_full_pool_only_up_to_their_part() {
         Vec::from_iter(std::iter::from_fn(reserve).take(20))
     };
     let _others = pool.wait_for_bytes(6400, false).await;
-    assert_eq!((reserve_all(false).len(), reserve_all(true).len()), (0, 16));
+    assert_eq!((reserve_all(false).len(), reserve_all(true).len()), (0, 8));
 }
