@@ -33,7 +33,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// No listed file shows a rollback, but a disk that is not marked as down has not answered.
+    /// No listed file shows a rollback, but a disk that has not answered yet still could.
     ProbablyCurrent,
     Current,
     RolledBack,
@@ -88,9 +88,15 @@ struct GroupState {
     changed_at: Option<Instant>,
     /// The index of an early entry of each term that the replica has applied while it needed a check.
     term_indexes: BTreeMap<u64, u64>,
+    /// Whether this process has created the replica. It then serves unless another node objects.
+    is_new: bool,
 }
 
 impl GroupState {
+    fn awaits_verdict(&self) -> bool {
+        self.verdict.is_none() && !self.is_new && !self.has_expired()
+    }
+
     fn has_expired(&self) -> bool {
         self.changed_at.is_some_and(|time| time.elapsed() >= CHECK_TIMEOUT)
     }
@@ -98,7 +104,6 @@ impl GroupState {
 
 #[derive(Default)]
 struct State {
-    /// Omits the groups whose replica was created by this process, until they have a verdict.
     groups: BTreeMap<RaftGroupId, GroupState>,
     reported_at: Option<Instant>,
 }
@@ -140,10 +145,23 @@ impl RollbackGate {
         Ok(gate)
     }
 
-    /// Whether the group's replica is from before this process, and may have been rolled back.
+    /// Starts to follow the verdicts of the replicas that were created since the last call. Each can
+    /// be a copy of a rolled-back one.
+    pub fn add_new_replicas(&self, status: &NodeStatus) {
+        let mut state = self.state.lock();
+        for replica in &status.replicas {
+            let create = || GroupState { is_new: true, ..GroupState::default() };
+            state.groups.entry(replica.group_id).or_insert_with(create);
+        }
+    }
+
+    /// Whether the group may have been rolled back.
     pub fn needs_check(&self, group_id: RaftGroupId) -> bool {
         let state = self.state.lock();
-        state.groups.get(&group_id).is_some_and(|group| group.verdict != Some(Verdict::Current))
+        state.groups.get(&group_id).is_some_and(|group| match group.verdict {
+            None => !group.is_new || state.is_reported(),
+            Some(verdict) => verdict != Verdict::Current,
+        })
     }
 
     /// The index of an early entry of the first term after `term` that this process has recorded.
@@ -155,6 +173,11 @@ impl RollbackGate {
     /// Whether a storage node has recently shown that the controller was rolled back.
     pub fn is_reported(&self) -> bool {
         self.state.lock().is_reported()
+    }
+
+    /// Whether the group has no verdict, and refuses requests for that reason.
+    pub fn awaits_verdict(&self, group_id: RaftGroupId) -> bool {
+        self.state.lock().groups.get(&group_id).is_some_and(GroupState::awaits_verdict)
     }
 
     /// Whether the group has waited long enough for the disks that have not answered.
@@ -183,7 +206,7 @@ impl RollbackGate {
             Some(Verdict::Current) => None,
             Some(Verdict::RolledBack) => Some(RaftGroupError::RolledBack),
             _ if state.is_reported() => Some(RaftGroupError::RolledBack),
-            None if !group.has_expired() => Some(RaftGroupError::RollbackNotExcluded),
+            None if group.awaits_verdict() => Some(RaftGroupError::RollbackNotExcluded),
             _ => None,
         };
         let is_refused: fn(Operation, &[u8]) -> bool =
@@ -208,7 +231,6 @@ impl RollbackGate {
                 peer_ids.extend(replica.voters.iter().chain(&replica.leader_id));
             }
         }
-        // A later replica of a destroyed group is a copy of a running one.
         let held_ids = BTreeSet::from_iter(status.replicas.iter().map(|replica| replica.group_id));
         for (group_id, _) in state.groups.extract_if(.., |group_id, _| !held_ids.contains(group_id))
         {

@@ -169,6 +169,7 @@ impl Archiver {
         loop {
             sleep(POLL_INTERVAL).await;
             let status = self.resources.consensus.get_status().await;
+            self.resources.rollback_gate.add_new_replicas(&status);
             let led =
                 status.replicas.iter().filter(|group| group.leader_id == Some(status.node_id));
             self.update_writers(led.map(|group| (group.group_id, group.term)).collect());

@@ -32,6 +32,18 @@ pub fn list_available_disks(map: &ClusterMap) -> Vec<AvailableDisk> {
     disks.map(|(&disk_id, disk)| AvailableDisk { disk_id, incarnation: disk.incarnation }).collect()
 }
 
+/// Asks the nodes of the available disks. Without `group_id`, lists every group.
+pub async fn fetch_listing(
+    resources: &Resources,
+    map: &ClusterMap,
+    group_id: Option<groupstore_consensus::RaftGroupId>,
+) -> Listing {
+    let disks = map.disks.values().filter(|disk| map.is_disk_available(disk));
+    let addresses = BTreeSet::from_iter(disks.map(|disk| map.nodes[&disk.node_id].address.clone()));
+    let deadline = Instant::now() + AUDIT_TIMEOUT;
+    Listing::fetch(resources.controller.rpc_client(), &addresses, group_id, deadline).await
+}
+
 pub struct Inventory {
     pub listing: Listing,
     /// Read after the listing, so every listed file of another lineage is from the past.
@@ -45,12 +57,7 @@ impl Inventory {
         group_id: groupstore_consensus::RaftGroupId,
     ) -> Result<Self> {
         let controller = &resources.controller;
-        let disks = map.disks.values().filter(|disk| map.is_disk_available(disk));
-        let addresses =
-            BTreeSet::from_iter(disks.map(|disk| map.nodes[&disk.node_id].address.clone()));
-        let deadline = Instant::now() + AUDIT_TIMEOUT;
-        let listing =
-            Listing::fetch(controller.rpc_client(), &addresses, Some(group_id), deadline).await;
+        let listing = fetch_listing(resources, map, Some(group_id)).await;
         // The answer has the same IDs for every directory.
         let query = Query::FindDirectory { directory_id: 0 };
         let DirectoryRegistration { index_id, recovery_id, .. } =

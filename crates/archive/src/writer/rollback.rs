@@ -7,6 +7,7 @@
 use groupstore_consensus::recovery::TERM_MARGIN;
 use groupstore_controller::{ClusterMap, compute_range_number};
 
+use super::audit::fetch_listing;
 use super::{Chain, Writer};
 use crate::file::{ArchiveFile, FileKind};
 use crate::frame::Frame;
@@ -52,9 +53,15 @@ impl Writer {
             } else if listing.may_omit_files(map) {
                 return Err(ArchiveError::IncompleteListing(map.settings.parity_count));
             }
-            // An old `map` lacks the disks that joined later, so any one disk can hold the only listed copy.
+            // An old `map` lacks the disks that joined later. They can hold all but one copy of a
+            // file, or the whole archive, and their nodes report the rollback once they start.
+            let lacks_snapshot =
+                !listing.list_files(group_id).any(|file| file.kind == FileKind::Snapshot);
+            if lacks_snapshot {
+                self.check_other_groups(map).await?;
+            }
             let mut missing_disks = listing.list_missing_disks(map).into_iter();
-            if missing_disks.any(|disk| map.is_disk_available(disk))
+            if (lacks_snapshot || missing_disks.any(|disk| map.is_disk_available(disk)))
                 && !gate.has_wait_expired(group_id)
             {
                 gate.set_verdict(group_id, Verdict::ProbablyCurrent);
@@ -63,6 +70,21 @@ impl Writer {
         }
         gate.set_verdict(group_id, Verdict::Current);
         Ok(())
+    }
+
+    /// For a group of which no snapshot is listed. That is normal only if no group has an archive yet.
+    async fn check_other_groups(&self, map: &ClusterMap) -> Result {
+        let gate = &self.resources.rollback_gate;
+        let listing = fetch_listing(&self.resources, map, None).await;
+        let mut files = listing.files.keys().map(|name| &name.file);
+        if files.any(|file| file.kind == FileKind::Rollback && file.lineage == self.lineage) {
+            gate.set_verdict(self.group_id, Verdict::RolledBack);
+            Err(ArchiveError::RolledBack)
+        } else if !listing.files.is_empty() && gate.awaits_verdict(self.group_id) {
+            Err(ArchiveError::AwaitingDisks)
+        } else {
+            Ok(())
+        }
     }
 
     /// Every recovery starts a lineage. A restore also selects another range of IDs, and a recovery of

@@ -1,0 +1,19 @@
+# Disks that joined after the snapshot hid a rollback
+
+**Found by** a tester of the rollback fixes, a model.
+
+**Symptom.** Eight storage nodes joined four, and the index was then reverted to before that. 6 of 16 shards answered `NoSuchKey`
+and wrote a new archive, and the restore lost 39 of 100 objects.
+
+**Cause.** A later snapshot had moved those shards' archives wholly to the new disks, which the old map lacks. Every known disk answered,
+so the empty listing counted as complete, before the new nodes had reported the rollback.
+
+**Fix.** A restarted group of which no snapshot is listed also lists the other groups. If one of them has found a rollback, it refuses
+too. If they have archives, it serves only after the 5 s timeout. In any case it writes nothing for a further 5 s, in which a report can arrive.
+
+**Not covered.** The rollback is missed if no group's archive shows it on the old disks, and the new nodes start later than that.
+
+**Cost.** The first archive after an upgrade from a release without one starts 5 s later. A group whose archive is lost serves 5 s
+later after a restart of all its replicas.
+
+**Test.** The case `known/rollback_hidden_by_new_disks`, also with `--cold`.
