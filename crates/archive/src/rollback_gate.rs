@@ -3,7 +3,8 @@
 //! A rollback needs a restart of every replica. So a node refuses the requests of the groups that it
 //! held at its start, until it has a [`Verdict`]: from its own writer if it leads, or else from a
 //! replica whose process has run for longer. Only the storage nodes can show a rollback. If they do
-//! not answer within [`CHECK_TIMEOUT`], the group serves, and its archive stays unchanged until they do.
+//! not answer within [`CHECK_TIMEOUT`] of the controller, the group serves,
+//! and its archive stays unchanged until they do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -84,7 +85,7 @@ fn is_client_state(operation: Operation, input: &[u8]) -> bool {
 #[derive(Default)]
 struct GroupState {
     verdict: Option<Verdict>,
-    /// When `verdict` was set. Without one, when this node first knew a leader.
+    /// When `verdict` was set. Without one, when this node first knew a leader and the controller.
     changed_at: Option<Instant>,
     /// The index of an early entry of each term that the replica has applied while it needed a check.
     term_indexes: BTreeMap<u64, u64>,
@@ -106,6 +107,8 @@ impl GroupState {
 struct State {
     groups: BTreeMap<RaftGroupId, GroupState>,
     reported_at: Option<Instant>,
+    /// No leader can list its archive before the controller has answered.
+    has_controller_answered: bool,
 }
 
 impl State {
@@ -130,7 +133,7 @@ impl RollbackGate {
         let group_ids = RaftGroupMeta::load_all(store)?.into_keys();
         let groups = group_ids.map(|group_id| (group_id, GroupState::default())).collect();
         let gate =
-            Arc::new(Self { consensus, state: Mutex::new(State { groups, reported_at: None }) });
+            Arc::new(Self { consensus, state: Mutex::new(State { groups, ..State::default() }) });
         gate.update_filters(&gate.state.lock());
         router.add_async_handler(&gate, |gate, _: Request<ListVerdicts>| async move {
             let state = gate.state.lock();
@@ -141,6 +144,7 @@ impl RollbackGate {
             state.reported_at = Some(Instant::now());
             gate.update_filters(&state);
         });
+        tokio::spawn(gate.clone().wait_for_controller(controller.clone()));
         tokio::spawn(gate.clone().poll_peers(controller));
         Ok(gate)
     }
@@ -219,11 +223,12 @@ impl RollbackGate {
     fn observe_replicas(&self, status: &NodeStatus) -> BTreeSet<NodeId> {
         let mut state = self.state.lock();
         let mut peer_ids = BTreeSet::new();
+        let now = state.has_controller_answered.then(Instant::now);
         for replica in &status.replicas {
             if let Some(group) = state.groups.get_mut(&replica.group_id)
                 && group.verdict != Some(Verdict::Current)
             {
-                group.changed_at = group.changed_at.or(replica.leader_id.map(|_| Instant::now()));
+                group.changed_at = group.changed_at.or(replica.leader_id.and(now));
                 let (term, index) = self.consensus.change_log().get_latest_term(replica.group_id);
                 if group.term_indexes.len() < MAX_TERM_COUNT {
                     group.term_indexes.entry(term).or_insert(index);
@@ -259,6 +264,16 @@ impl RollbackGate {
                 self.set_verdict(replica.group_id, verdict);
             }
         }
+    }
+
+    async fn wait_for_controller(self: Arc<Self>, controller: ControllerClient) {
+        // Without old replicas, no group waits.
+        while !self.state.lock().groups.values().all(|group| group.is_new)
+            && controller.refresh_map(Instant::now() + CALL_TIMEOUT).await.is_err()
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+        self.state.lock().has_controller_answered = true;
     }
 
     async fn poll_peers(self: Arc<Self>, controller: ControllerClient) {

@@ -9,8 +9,8 @@ use groupstore_archive::{Archive, ArchivedGroup};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::recovery::RaftGroupImport;
+use groupstore_controller::CONTROLLER_RAFT_GROUP_ID;
 use groupstore_controller::archive_links::ShardSource;
-use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap};
 use groupstore_rpc::Client;
 
 use crate::backup::{GroupManifest, ProgressCallback, write_pages};
@@ -80,15 +80,14 @@ pub(crate) async fn copy_opened_group(
     })
 }
 
-/// Finds the archive from the storage nodes of `map`, which may be outdated. Also returns the
+/// Finds the archive from the storage nodes at `addresses`, which may be outdated. Also returns the
 /// controller's archived rows, if `is_newer` holds for them.
 pub(crate) async fn read_archived_controller(
     client: &Client,
-    map: &ClusterMap,
+    mut addresses: Vec<String>,
     mirror_address: Option<&str>,
     is_newer: impl Fn(&ArchivedGroup) -> bool,
 ) -> Result<(Archive, Option<ControllerRows>), Error> {
-    let mut addresses = list_storage_addresses(map);
     // The archived map can name further storage nodes, and those can hold a later archive.
     loop {
         let archive = Archive::discover(client, &addresses, mirror_address).await?;

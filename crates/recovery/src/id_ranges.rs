@@ -10,7 +10,8 @@ use std::sync::Once;
 use groupstore_archive::{ArchiveError, report_rollback};
 use groupstore_controller::protocol::{Command, DirectoryRegistration, Query, Rejection};
 use groupstore_controller::{
-    ClusterMap, ControllerClient, DiskEntry, IDS_PER_RESTORE, retry_until_available,
+    ClusterMap, ControllerClient, DiskEntry, IDS_PER_RESTORE, compute_range_number,
+    retry_until_available,
 };
 
 pub(crate) fn find_next_range(id: u32) -> Result<u32, Rejection> {
@@ -25,7 +26,10 @@ fn is_rolled_back(
     incarnation: u32,
     recovery_id: Option<u64>,
 ) -> bool {
-    let Some(recovery_id) = recovery_id else { return incarnation < IDS_PER_RESTORE };
+    let Some(recovery_id) = recovery_id else {
+        // The version shows a restore by a release that stored no `recovery_id`.
+        return incarnation < IDS_PER_RESTORE || compute_range_number(Some(map.version)) == 0;
+    };
     // A recovery by a release before format 4 has `recovery_id` 0.
     let has_registered = |disk: &DiskEntry| {
         (1..map.nodes[&disk.node_id].registered_version).contains(&recovery_id) && !disk.has_failed

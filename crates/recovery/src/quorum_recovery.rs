@@ -155,8 +155,13 @@ impl QuorumRecovery {
         let range_number = compute_range_number(recovery_id);
         let map = rows.query_map()?;
         let is_newer = |group: &ArchivedGroup| is_archive_newer(group, quorum, range_number);
-        let (archive, rows) =
-            read_archived_controller(client, &map, mirror_address, is_newer).await?;
+        let (archive, rows) = read_archived_controller(
+            client,
+            list_storage_addresses(&map),
+            mirror_address,
+            is_newer,
+        )
+        .await?;
         Ok(Discovery { archive, map: rows.map_or(Ok(map), |rows| rows.query_map())?, range_number })
     }
 

@@ -23,6 +23,7 @@ use crate::archive::read_archived_controller;
 use crate::backup::{GroupManifest, ProgressCallback, read_page};
 use crate::controller_rows::ControllerRows;
 use crate::id_ranges::find_next_range;
+use crate::quorum::list_storage_addresses;
 use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Survivors};
 
 pub(crate) async fn import_pages(
@@ -95,15 +96,17 @@ impl Backup {
 
     /// Makes a restore keep the data keys that only the archive has, and the archive's current one
     /// current if it is among them. Returns their number. With `mirror_address`, reads the mirror of
-    /// that index node.
+    /// that index node. `storage_addresses` are asked besides those of the backup's map.
     pub async fn add_archived_data_keys(
         &mut self,
         client: &Client,
+        storage_addresses: &[String],
         mirror_address: Option<&str>,
     ) -> Result<usize, Error> {
-        let map = self.read_map().await?;
+        let mut addresses = list_storage_addresses(&self.read_map().await?);
+        addresses.extend_from_slice(storage_addresses);
         let (archive, rows) =
-            read_archived_controller(client, &map, mirror_address, |_| true).await?;
+            read_archived_controller(client, addresses, mirror_address, |_| true).await?;
         let rows = rows.expect("every archive counts as newer");
         let own_entries = self.read_catalog().await?.data_keys;
         let entries: Vec<DataKeyEntry> =

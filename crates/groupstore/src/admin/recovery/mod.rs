@@ -81,8 +81,8 @@ pub enum Command {
         /// A backup to restore instead of the archive
         #[arg(required_unless_present = "storage_nodes", conflicts_with = "from_mirror")]
         directory: Option<PathBuf>,
-        /// The RPC addresses of all running storage nodes
-        #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "directory")]
+        /// The RPC addresses of all running storage nodes; with a backup, they supply only the later data keys
+        #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
         storage_nodes: Vec<String>,
         #[command(flatten)]
         source: SourceOptions,
@@ -172,8 +172,8 @@ impl Command {
             Self::Backup { cluster, directory } => create_backup(&cluster, &directory).await,
             Self::VerifyBackup { directory } => open_verified_backup(&directory).await.map(drop),
             Self::PrepareRestore { secret_file } => prepare_restore(&secret_file),
-            Self::Restore { directory: Some(directory), options, .. } => {
-                options.restore_backup(&directory).await
+            Self::Restore { directory: Some(directory), storage_nodes, options, .. } => {
+                options.restore_backup(&directory, &storage_nodes).await
             }
             Self::Restore {
                 directory: None,
@@ -344,13 +344,20 @@ impl RecoveryOptions {
             .await?)
     }
 
-    async fn restore_backup(self, directory: &Path) -> anyhow::Result<()> {
+    async fn restore_backup(
+        self,
+        directory: &Path,
+        storage_nodes: &[String],
+    ) -> anyhow::Result<()> {
         let client = self.secret.create_client()?;
         let mut backup = open_verified_backup(directory).await?;
-        let result = match backup.add_archived_data_keys(&client, None).await {
+        let result = match backup.add_archived_data_keys(&client, storage_nodes, None).await {
             Err(error) => {
                 let mirror_address = self.select_mirror_address(true);
-                backup.add_archived_data_keys(&client, mirror_address).await.or(Err(error))
+                backup
+                    .add_archived_data_keys(&client, storage_nodes, mirror_address)
+                    .await
+                    .or(Err(error))
             }
             result => result,
         };
@@ -358,7 +365,8 @@ impl RecoveryOptions {
             Ok(count) => println!("The archive has {count} later data keys, which are kept."),
             Err(error) => println!(
                 "Data keys from after the backup are lost, and its own is current again, because the \
-                 archive cannot be read: {error}. Start the storage nodes first if you can."
+                 archive cannot be read: {error}. If you can, first start the storage nodes and \
+                 list them in --storage-nodes."
             ),
         }
         self.import_backup(&client, &backup, RESTORE_WARNING).await
