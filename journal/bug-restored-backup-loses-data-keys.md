@@ -13,7 +13,7 @@ the keys that the backup lacks before it imports the rows. The archive's current
 so before `--accept-data-loss` takes effect. It does not refuse, because a backup is the recovery point for a lost archive.
 
 A tester then found that the archive can move wholly to nodes that the backup's map lacks, so the command also takes
-`--storage-nodes` (the case `recovery/backup_restore_misses_moved_archive`).
+`--storage-nodes` (the case `known/backup_restore_misses_moved_archive`).
 
 **Cost.** One listing of the archive, which takes up to 20 s for each of the two sources if a storage node hangs.
 

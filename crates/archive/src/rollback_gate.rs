@@ -46,7 +46,8 @@ struct ListVerdicts;
 impl Method for ListVerdicts {
     const ID: u16 = 0x060a;
     const LANE: Lane = Lane::Control;
-    type Response = BTreeMap<RaftGroupId, Verdict>;
+    /// `None` for a group that serves without a verdict, because its timeout has expired.
+    type Response = BTreeMap<RaftGroupId, Option<Verdict>>;
 }
 
 /// From a storage node that has an incarnation which the controller has forgotten. It cannot
@@ -91,11 +92,13 @@ struct GroupState {
     term_indexes: BTreeMap<u64, u64>,
     /// Whether this process has created the replica. It then serves unless another node objects.
     is_new: bool,
+    /// Whether another replica's timeout has expired, so that this one need not wait again.
+    has_peer_expired: bool,
 }
 
 impl GroupState {
     fn awaits_verdict(&self) -> bool {
-        self.verdict.is_none() && !self.is_new && !self.has_expired()
+        self.verdict.is_none() && !self.is_new && !self.has_peer_expired && !self.has_expired()
     }
 
     fn has_expired(&self) -> bool {
@@ -137,7 +140,10 @@ impl RollbackGate {
         gate.update_filters(&gate.state.lock());
         router.add_async_handler(&gate, |gate, _: Request<ListVerdicts>| async move {
             let state = gate.state.lock();
-            state.groups.iter().filter_map(|(id, group)| Some((*id, group.verdict?))).collect()
+            let groups = state.groups.iter().filter(|(_, group)| {
+                group.verdict.is_some() || !(group.is_new || group.awaits_verdict())
+            });
+            groups.map(|(id, group)| (*id, group.verdict)).collect()
         });
         router.add_async_handler(&gate, |gate, _: Request<ReportRollback>| async move {
             let mut state = gate.state.lock();
@@ -251,11 +257,14 @@ impl RollbackGate {
         &self,
         status: &NodeStatus,
         peer_id: NodeId,
-        verdicts: &BTreeMap<RaftGroupId, Verdict>,
+        verdicts: &BTreeMap<RaftGroupId, Option<Verdict>>,
     ) {
         for replica in &status.replicas {
-            let own = self.state.lock().groups.get(&replica.group_id).map(|group| group.verdict);
-            if let Some(&verdict) = verdicts.get(&replica.group_id)
+            let own = self.state.lock().groups.get_mut(&replica.group_id).map(|group| {
+                group.has_peer_expired |= verdicts.get(&replica.group_id) == Some(&None);
+                group.verdict
+            });
+            if let Some(&Some(verdict)) = verdicts.get(&replica.group_id)
                 && own.is_some_and(|own| {
                     own.is_none()
                         || (own != Some(Verdict::Current) && replica.leader_id == Some(peer_id))

@@ -27,11 +27,13 @@ impl Writer {
         chain: Option<&Chain>,
     ) -> Result {
         let (gate, group_id) = (self.resources.rollback_gate.clone(), self.group_id);
-        if listing.list_files(group_id).any(|file| self.is_open_finding(file)) {
+        let needs_check = gate.needs_check(group_id);
+        let shows_rollback =
+            |file| self.is_open_finding(file) || (needs_check && self.follows_later_restore(file));
+        if listing.list_files(group_id).any(shows_rollback) {
             gate.set_verdict(group_id, Verdict::RolledBack);
             return Err(ArchiveError::RolledBack);
         }
-        let needs_check = gate.needs_check(group_id);
         let last_change = match chain {
             _ if needs_check => self.read_last_change(listing).await?,
             Some(chain) => (chain.change_files.last())
@@ -85,6 +87,14 @@ impl Writer {
         } else {
             Ok(())
         }
+    }
+
+    /// A storage node moves the controller past its directories' ranges before it lists their files,
+    /// unless it has kept running while the controller returned to an earlier range.
+    fn follows_later_restore(&self, file: &ArchiveFile) -> bool {
+        file.lineage.index_id == self.lineage.index_id
+            && compute_range_number(file.lineage.recovery_id)
+                > compute_range_number(self.lineage.recovery_id)
     }
 
     /// Every recovery starts a lineage. A restore also selects another range of IDs, and a recovery of
