@@ -5,6 +5,7 @@ import itertools
 import json
 import random
 import threading
+import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
@@ -311,6 +312,26 @@ def test_listen_operation_streams_filtered_events_until_its_key_is_revoked(clust
     assert record["s3"]["object"]["key"] == "a/visible é+"
     cluster.read_json("admin", "revoke-key", key["access_key"])
     assert list(records) == []
+
+
+def test_a_listener_of_a_recreated_bucket_gets_its_event_or_ends(cluster, client, bucket):
+    key = cluster.read_json("admin", "create-key", f"listener-{bucket}", "--read", bucket)
+
+    def read_keys(response):
+        deadline = time.monotonic() + 60
+        for line in response:
+            assert time.monotonic() < deadline, "the stream has neither an event nor an end"
+            yield from (record["s3"]["object"]["key"] for record in json.loads(line)["Records"])
+
+    with open_stream(cluster, bucket, "", key) as response:
+        keys = read_keys(response)
+        client.put_object(Bucket=bucket, Key="before")
+        assert next(keys) == "before"
+        client.delete_object(Bucket=bucket, Key="before")
+        client.delete_bucket(Bucket=bucket)
+        client.create_bucket(Bucket=bucket)
+        client.put_object(Bucket=bucket, Key="after")
+        assert next((name for name in keys if name != "before"), None) in ("after", None)
 
 
 @pytest.mark.parametrize("denied_action", ["s3:*", "s3:ListBucket", None])

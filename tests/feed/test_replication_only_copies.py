@@ -9,7 +9,7 @@ import botocore.auth
 import pytest
 from feed_cluster import FeedCluster
 from replicated_bucket import Replication, post_fields, replicate_through_proxy, wait_for_recheck
-from site_proxy import Refusal
+from site_proxy import Refusal, SiteProxy
 from webhook_receiver import WebhookReceiver, get_key, set_rules
 
 from local_cluster import create_certificate, wait_until
@@ -87,6 +87,29 @@ def test_no_deletion_follows_the_command_that_adds_keep_deleted(primary, seconda
                 replication.delete_object("photo")
             replication.wait_until_caught_up()
             assert list_keys(replication.destination_client, replication.bucket) == ["photo"]
+
+
+def test_no_deletion_follows_the_command_that_stops_the_replication(primary, secondary):
+    """A gateway notices the stop within 0.45 s, so each round races with that."""
+    buckets = []
+    with SiteProxy(secondary.manifest["endpoints"][0]) as proxy:
+        for _ in range(4):
+            replication = Replication(primary, secondary, proxy.url).start()
+            buckets.append(bucket := replication.bucket)
+            replication.put_object("photo")
+            replication.wait_until_caught_up()
+            with proxy.delay_requests("HEAD") as requests:
+                replication.set_tag("photo", "new")
+                wait_until(lambda: requests)
+                proxy.inspect_request = lambda request: None
+                primary.read_json(
+                    "admin", "stop-replication", bucket, "--target", replication.target
+                )
+                replication.delete_object("photo")
+        # A stopped replication has no status that shows the end of its requests.
+        time.sleep(4)
+    for bucket in buckets:
+        assert list_keys(replication.destination_client, bucket) == ["photo"]
 
 
 def corrupt_storage_files(cluster):

@@ -114,7 +114,9 @@ def test_a_resync_keeps_the_pending_tags_of_the_other_site(sites):
     assert read_tag(sites.forward, "photo") == "keep"
 
 
-def test_an_expiry_spares_an_object_whose_tags_the_other_site_has_changed(sites):
+@pytest.mark.parametrize("is_failback", [False, True])
+def test_an_expiry_spares_an_object_whose_tags_the_other_site_has_changed(sites, is_failback):
+    """With `is_failback`, the tags arrive at the first site before it sends its expiries."""
     client, bucket = sites.forward.source_client, sites.forward.bucket
     sites.forward.put_object("copy", Tagging="album=trash")
     sites.backward.put_object("original", Tagging="album=trash")
@@ -123,6 +125,7 @@ def test_an_expiry_spares_an_object_whose_tags_the_other_site_has_changed(sites)
     sites.backward.set_tag("expired", "trash")
     sites.check_convergence()
     sites.backward_proxy.is_partitioned = True
+    sites.forward_proxy.is_partitioned = is_failback
     for key in ["copy", "original"]:
         sites.backward.set_tag(key, "keep")
     rule = {"Status": "Enabled", "Filter": {"Tag": {"Key": "album", "Value": "trash"}}}
@@ -131,8 +134,13 @@ def test_an_expiry_spares_an_object_whose_tags_the_other_site_has_changed(sites)
         Bucket=bucket, LifecycleConfiguration={"Rules": [rule]}
     )
     wait_until(lambda: not list_keys(client, bucket))
-    sites.forward.wait_until_caught_up()
-    sites.backward_proxy.is_partitioned = False
+    if is_failback:
+        sites.backward_proxy.is_partitioned = False
+        sites.backward.wait_until_caught_up()
+        sites.forward_proxy.is_partitioned = False
+    else:
+        sites.forward.wait_until_caught_up()
+        sites.backward_proxy.is_partitioned = False
     assert set(sites.check_convergence()) == {"copy", "original"}
 
 

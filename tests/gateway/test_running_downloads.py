@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +13,7 @@ from raw_http import format_head, open_connection, receive_response
 
 from benchmark.host import read_peak_mebibytes
 from fixture_archive import extract_cluster
-from local_cluster import LocalCluster, wait_until
+from local_cluster import BINARY, LocalCluster, wait_until
 from s3_clients import create_client, read_object
 
 VIDEO = random.Random(0).randbytes(24 << 20)
@@ -73,27 +74,36 @@ def test_downloads_that_start_together_leave_memory_for_each_other(tmp_path):
         assert read_object(client, "photos", "video") == VIDEO
 
 
-def test_download_continues_after_its_storage_nodes_were_removed(tmp_path):
+@pytest.mark.parametrize(
+    ("node_count", "added_count", "removed_count", "concurrency", "pause_seconds"),
+    [(10, 0, 4, 1, 0), (10, 0, 4, 1, 3), (7, 3, 3, 3, 3)],
+)
+def test_download_continues_after_its_storage_nodes_were_removed(
+    tmp_path, node_count, added_count, removed_count, concurrency, pause_seconds
+):
     with (
-        LocalCluster(tmp_path, "--storage-nodes=10", *SMALL_GATEWAY) as cluster,
+        LocalCluster(tmp_path, f"--storage-nodes={node_count}", *SMALL_GATEWAY) as cluster,
         contextlib.ExitStack() as stack,
-        ThreadPoolExecutor(1) as pool,
+        ThreadPoolExecutor(concurrency) as pool,
     ):
         body = 4 * VIDEO
         client = store_objects(cluster, {"video": body})
+        nodes = cluster.list_nodes("storage")[:removed_count]
+        for _ in range(added_count):
+            command = [BINARY, "cluster", "add", "storage", f"--cluster={tmp_path}"]
+            subprocess.run(command, check=True, timeout=60)
         response = receive_response(send_get(stack, client, "video"))
 
-        def remove_nodes():
-            for node in cluster.list_nodes("storage")[:4]:
-                cluster.run_admin(
-                    "remove", node["name"], f"--cluster={tmp_path}"
-                ).check_returncode()
+        def remove_node(node):
+            cluster.run_admin("remove", node["name"], f"--cluster={tmp_path}").check_returncode()
 
-        removal, received = pool.submit(remove_nodes), b""
-        while not removal.done():
+        removals, received = [pool.submit(remove_node, node) for node in nodes], b""
+        while not all(removal.done() for removal in removals):
             received += response.read(16 << 10)
             time.sleep(0.1)
-        removal.result()
+        for removal in removals:
+            removal.result()
+        time.sleep(pause_seconds)
         assert received + response.read() == body
 
 

@@ -146,3 +146,21 @@ def test_index_node_that_cannot_open_its_files_is_rebuilt(tmp_path, path, conten
         wait_until_healthy(cluster)
         cluster.kill_nodes([other])
         assert read_object(client, "photos", "old") == b"old"
+
+
+def test_copied_index_node_that_joins_only_its_copies_does_not_start(tmp_path):
+    """Only the copy's `index-addresses` names the original nodes, and no launcher runs."""
+    with OperatedCluster(tmp_path / "original") as cluster:
+        nodes = cluster.list_nodes("index")
+        directories = [Path(node["data_directory"]) for node in nodes]
+        wait_until(lambda: all((path / "index-addresses").exists() for path in directories))
+        cluster.kill_nodes(nodes)
+        copies = [shutil.copytree(path, tmp_path / path.name) for path in directories]
+        for node in nodes:
+            cluster.restart_node(node)
+        wait_until(lambda: all(is_answering(node, "/readyz") for node in nodes))
+        moved = [change_addresses(cluster, node) for node in nodes]
+        join = ",".join(node["rpc_address"] for node in moved)
+        for node, directory in zip(moved, copies, strict=True):
+            copy = replace_flag(replace_flag(node, "data-dir", directory), "join", join)
+            assert_refused(copy["command"])

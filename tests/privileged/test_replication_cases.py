@@ -4,7 +4,6 @@ from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
-    Case("connectors/slow_link_collapse", 130),
     Case("connectors/skewed_clock_diverges", 20),
     Case("connectors/watch_cursor_expires_early", 50),
     Case("connectors/echo_deletes_restored_object", 20),

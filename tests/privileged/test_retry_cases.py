@@ -11,6 +11,7 @@ from case_runner import Case, parametrize_cases, run_case
     Case("history/copy_retry_source_version", 4),
     Case("history/lifecycle_blocked_by_nul_key", 8),
     Case("known/forked_sdk_write_not_applied", 6),
+    Case("known/forked_sdk_write_not_applied", 10, flags="--control"),
     Case("clients/crt_retry_applied_twice", 13),
     Case("clients/retry_signed_earlier", 6),
     Case("clients/conditional_self_copy", 18),

@@ -35,6 +35,7 @@ from case_runner import Case, parametrize_cases, run_case
     Case("storage/dead_data_not_counted", 40, flags="--long-keys"),
     Case("storage/dead_data_not_counted", 20, flags="--restart"),
     Case("storage/dead_data_not_counted", 20, flags="--kill"),
+    Case("storage/dead_data_not_counted", 25, flags="--early-restart"),
     Case("cluster/fsck_on_slow_disks", 60),
     Case("cluster/fsck_lists_uploaded_again_key", 60),
     Case("storage/rack_labels_added_together", 45),

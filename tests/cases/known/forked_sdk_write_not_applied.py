@@ -2,7 +2,8 @@
 
 Two forked workers repeat the C++ SDK's invocation IDs. In each of 10 rounds, worker 1 deletes a
 key, boto3 writes it again, and then worker 2 deletes it. No fault is injected. --control starts the
-workers with "spawn". Only worker 2 may fail, and only with OperationAborted and without an effect.
+workers with "spawn", and then none may fail. Otherwise only worker 2 may fail, and only with
+OperationAborted and without an effect.
 """
 
 import collections
@@ -62,7 +63,8 @@ def find_violation():
                     if result == "acknowledged":
                         unapplied_counts[command[0]] += body != expected
                     elif (
-                        connection is connections[0]
+                        IS_CONTROL
+                        or connection is connections[0]
                         or "OperationAborted" not in result
                         or body != b"busy"
                     ):

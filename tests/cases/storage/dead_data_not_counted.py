@@ -3,12 +3,14 @@
 Expected: within 45 s the disks free the space. Default trigger: the objects have 200 bytes. With
 `--long-keys` their keys have 1,000 bytes, and the groups have the default size. With `--restart` or
 `--kill` they have 200 KiB, and the storage nodes get SIGTERM or SIGKILL once they have counted the
-deletions, and are started again. `--control` has no trigger.
+deletions, and are started again. With `--early-restart` they get SIGTERM 1 s after the deletions,
+and reclamation is not held. `--control` has no trigger.
 """
 
 import contextlib
 import signal
 import sys
+import time
 
 from disks import (
     BUCKET,
@@ -20,7 +22,8 @@ from disks import (
 )
 from support import KIB, Cluster, wait_until
 
-HAS_RESTART = bool({"--restart", "--kill"} & set(sys.argv)) and not IS_CONTROL
+HAS_RESTART = bool({"--restart", "--kill", "--early-restart"} & set(sys.argv)) and not IS_CONTROL
+HAS_HOLD = HAS_RESTART and "--early-restart" not in sys.argv
 SIZE, OBJECT_COUNT = (200 * KIB, 600) if HAS_RESTART or IS_CONTROL else (200, 8000)
 if "--restart" in sys.argv:
     # So few releases are saved only by the shutdown.
@@ -50,17 +53,21 @@ def check_behaviour(directory, stack):
         return sum(disk["dead_bytes"] for disk in disks) // KIB
 
     initial_kib = sum_allocated_kib()
-    if HAS_RESTART:
+    if HAS_HOLD:
         # Otherwise the disks might free the bytes before they stop.
         cluster.run_command("admin", "hold-reclamation").check_returncode()
     for start in range(0, OBJECT_COUNT, 1000):
         client.delete_objects(Bucket=BUCKET, Delete={"Objects": objects[start : start + 1000]})
     assert client.list_objects_v2(Bucket=BUCKET)["KeyCount"] == 0
-    if HAS_RESTART:
+    if HAS_HOLD:
         wait_until(lambda: sum_dead_kib() >= 3 * OBJECT_COUNT * SIZE // KIB)
+    elif HAS_RESTART:
+        time.sleep(1)
+    if HAS_RESTART:
         for node in cluster.list_nodes("storage"):
             cluster.stop_node(node, signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
             cluster.start_node(node)
+    if HAS_HOLD:
         wait_until(lambda: cluster.run_command("admin", "release-reclamation").returncode == 0)
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: sum_allocated_kib() <= initial_kib * 0.4, 45)

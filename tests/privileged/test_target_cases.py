@@ -1,0 +1,14 @@
+"""Runs the cases of a replication's target: what it keeps, and a slow link to it."""
+
+from case_runner import Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("connectors/sweep_deletes_last_copy", 60, flags="--gap"),
+    Case("connectors/resync_restart_deletes_foreign_objects", 90),
+    Case("connectors/reverse_scan_revives_kept_objects", 20),
+    Case("connectors/reverse_scan_revives_kept_objects", 20, flags="--resync"),
+    Case("overload/slow_link_collapse", 145),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)
