@@ -118,3 +118,19 @@ def test_an_erasure_reaches_a_key_that_no_listing_shows(cluster, minio, trigger)
         replication.start("--resync").wait_until_caught_up()
         if has_hidden_key(replication):
             raise RemainingObjectError(f"MinIO serves key={HIDDEN_KEY}")
+
+
+def test_an_unreachable_target_does_not_hold_an_erasure_beyond_its_deadline(cluster, minio):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        for key in ["photo/1", HIDDEN_KEY]:
+            replication.put_object(key)
+        replication.wait_until_caught_up()
+        proxy.is_partitioned = True
+        options = ["--delivery-timeout=1s", "--deadline=10s", "--no-wait"]
+        erasure = cluster.read_json("admin", "erase", f"{replication.bucket}/photo/1/", *options)
+
+        def read_erasure():
+            return cluster.read_json("admin", "get-erasure", erasure["id"])
+
+        wait_until(lambda: read_erasure()["state"] == "erased", 60)
+        assert read_erasure()["targets_with_a_gap"] == [replication.target]

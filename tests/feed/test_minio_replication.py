@@ -112,3 +112,13 @@ def test_a_directory_key_is_compared_with_sse_s3(replication):
     assert replication.list_differences("--metadata") == {}
     replication.delete_object("directory/")
     assert replication.check_convergence() == {}
+
+
+def test_a_marker_takes_no_room_from_long_headers(replication):
+    """Some of these sizes fit in MinIO's 8 KiB of headers only without the marker."""
+    for length in range(7_180, 7_260, 20):
+        replication.put_object(str(length), ContentDisposition="x" * length)
+    feed = replication.source.wait_for_feed(
+        replication.bucket, lambda feed: feed["is_caught_up"] or feed["dead_letter_count"]
+    )
+    assert feed["dead_letter_count"] == 0

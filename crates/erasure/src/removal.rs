@@ -65,6 +65,7 @@ pub async fn remove_changes(
     prefixes: Vec<PrefixResult>,
     wait_deadline: Instant,
     late_targets: &Mutex<BTreeSet<String>>,
+    may_block: bool,
 ) -> Result<RemovalResult> {
     let Removal { bucket_id, prefixes: names, .. } = &removal;
     let site_names = (subscriptions.fetch_settings().await?.subscriptions.into_iter())
@@ -73,7 +74,7 @@ pub async fn remove_changes(
         .map(|subscription| subscription.target_name)
         .collect();
     subscriptions
-        .erase_changes(*bucket_id, bucket_name, names, wait_deadline, late_targets)
+        .erase_changes(*bucket_id, bucket_name, names, wait_deadline, late_targets, may_block)
         .await?;
     let late_target_names = late_targets.lock().clone();
     Ok(RemovalResult { prefixes, site_names, late_target_names })

@@ -198,6 +198,10 @@ impl Worker {
         let Some(removal) = fetch_removal().await? else { return Ok(()) };
         let Some(erasure) = self.client.fetch_erasure(key.id).await? else { return Ok(()) };
         let bucket_name = &erasure.bucket_name;
+        // No target may delay the pass, which is due after two fifths of the deadline.
+        let period_ms = erasure.deadline_unix_ms.saturating_sub(erasure.requested_unix_ms);
+        let may_block =
+            self.client.get_unix_time_ms() < erasure.requested_unix_ms + period_ms / 5 * 2;
         let result = remove_changes(
             &self.subscriptions,
             bucket_name,
@@ -205,6 +209,7 @@ impl Worker {
             prefixes,
             wait_deadline,
             late_targets,
+            may_block,
         )
         .await?;
         Ok(self.client.run_command(Command::FinishRemoval { key, result }).await?)

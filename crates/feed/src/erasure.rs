@@ -26,8 +26,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::consumer::run_action;
 use crate::replication::{
-    MAX_REQUEST_AGE_MS, SentWrite, State, decode_deferred_key, decode_deferred_writes,
-    find_change_timestamp,
+    MAX_REQUEST_AGE_MS, SWEEP_SHARD_ID, SentWrite, State, decode_deferred_key,
+    decode_deferred_writes, find_change_timestamp,
 };
 use crate::{
     DeadLetterReader, FeedSettings, Subscription, SubscriptionError, SubscriptionKind,
@@ -51,6 +51,7 @@ struct ShardErasure<'a> {
     prefixes: &'a PrefixSet,
     settings: &'a FeedSettings,
     late_targets: &'a Mutex<BTreeSet<String>>,
+    may_block: bool,
 }
 
 pub fn compute_key_digest(index: &IndexClient, bucket_id: BucketId, key: &str) -> KeyDigest {
@@ -102,6 +103,8 @@ impl Subscriptions {
     /// longer exist, also from the feeds of earlier buckets with `bucket_name`. It first gives the
     /// consumers until `wait_deadline` to deliver them, and adds those that have not to `late_targets`,
     /// also if it then fails. Those are told of the erasure, and so is a watcher that is behind.
+    ///
+    /// With `may_block`, it fails while a target lacks a deletion that no listing of it would find.
     pub async fn erase_changes(
         &self,
         bucket_id: BucketId,
@@ -109,6 +112,7 @@ impl Subscriptions {
         prefixes: &PrefixSet,
         wait_deadline: Instant,
         late_targets: &Mutex<BTreeSet<String>>,
+        may_block: bool,
     ) -> Result<(), SubscriptionError> {
         let settings = &self.fetch_settings().await?;
         let erasures = self.index.list_shards().map(|shard_id| async move {
@@ -119,6 +123,7 @@ impl Subscriptions {
                 prefixes,
                 settings,
                 late_targets,
+                may_block,
             };
             let mut erasures = vec![create_erasure(bucket_id)];
             for feed in self.index.query(shard_id, ListFeeds, self.compute_deadline()).await? {
@@ -166,7 +171,7 @@ impl Subscriptions {
     pub async fn trim_feeds(&self) -> Result<BTreeSet<BucketId>, SubscriptionError> {
         let settings = &self.fetch_settings().await?;
         let prefixes = &PrefixSet::new(vec![String::new()]).expect("one empty prefix is valid");
-        let late_targets = &Mutex::default();
+        let (late_targets, may_block) = (&Mutex::default(), false);
         let trims = self.index.list_shards().map(|shard_id| async move {
             let mut bucket_ids = Vec::new();
             let feeds = self.index.query(shard_id, ListFeeds, self.compute_deadline()).await?;
@@ -178,6 +183,7 @@ impl Subscriptions {
                     prefixes,
                     settings,
                     late_targets,
+                    may_block,
                 };
                 let trim = Action::Trim { retention_ms: u64::MAX };
                 while feed.run_action(trim.clone()).await? == Ok(Receipt::CleanupPending) {}
@@ -306,11 +312,14 @@ impl ShardErasure<'_> {
         if !rule.replicates_deletions || timestamps.is_empty() {
             return Ok(());
         }
-        if may_be_pending && self.has_unlisted_key(subscription, timestamps.keys()).await? {
+        if self.may_block
+            && may_be_pending
+            && self.has_unlisted_key(subscription, timestamps.keys()).await?
+        {
             sleep(UNLISTED_KEY_DELAY).await;
             return Err(SubscriptionError::Invalid(format!(
                 "target={:?} has not received the deletion of a key below another object, which MinIO \
-                 does not list; the erasure waits until it has, or until `stop-replication`",
+                 does not list; the erasure waits for it, for up to two fifths of its deadline",
                 subscription.target_name
             )));
         }
@@ -350,24 +359,32 @@ impl ShardErasure<'_> {
         Ok(())
     }
 
+    /// The audit after an upgrade ends only once the target has answered the sweeping shard.
+    async fn may_be_other_store(&self, subscription: &Subscription) -> Result<bool, ExecuteError> {
+        let Self { client, shard_id, bucket_id, .. } = *self;
+        let saved = Self { shard_id: SWEEP_SHARD_ID, ..*self }.fetch_consumer(subscription).await?;
+        let state = saved.as_ref().and_then(decode_replication_state);
+        let mut is_other_store = state.is_some_and(|state| state.needs_loss_audit);
+        for shard_id in [shard_id, SWEEP_SHARD_ID] {
+            let digests = vec![compute_other_store_digest(&client.index, subscription)];
+            let query = GetErasedKey { bucket_id, digests };
+            is_other_store |=
+                client.index.query(shard_id, query, client.compute_deadline()).await?.is_some();
+        }
+        Ok(is_other_store)
+    }
+
     /// Whether the target may be MinIO, and one of `keys` continues an existing key after a `/`.
     async fn has_unlisted_key(
         &self,
         subscription: &Subscription,
         keys: impl Iterator<Item = &String>,
     ) -> Result<bool, ExecuteError> {
-        let Self { client, shard_id, bucket_id, .. } = *self;
         let list_parents = |key: &String| {
             Vec::from_iter(key.match_indices('/').map(|(end, _)| key[..end].to_owned()))
         };
         let parents = BTreeSet::from_iter(keys.flat_map(list_parents).filter(|x| !x.is_empty()));
-        let query = GetErasedKey {
-            bucket_id,
-            digests: vec![compute_other_store_digest(&client.index, subscription)],
-        };
-        if parents.is_empty()
-            || client.index.query(shard_id, query, client.compute_deadline()).await?.is_none()
-        {
+        if parents.is_empty() || !self.may_be_other_store(subscription).await? {
             return Ok(false);
         }
         let lookups = stream::iter(parents).map(|key| async move { self.find_absence(&key).await });

@@ -252,6 +252,33 @@ fn a_scan_keeps_the_copies_of_objects_that_format_4_removed_without_a_record() -
     Ok(())
 }
 
+#[test]
+fn an_erasure_waits_for_a_target_that_has_not_answered_since_the_upgrade() -> anyhow::Result<()> {
+    let mut world = start_cluster(1)?;
+    world.targets.state.lock().condition.loss_probability = 1.0;
+    install_format_4_checkpoint(&mut world, &[0; 7])?;
+    for key in ["photo", "photo/thumbnail"] {
+        write_key(&mut world, key, VersionedAction::Put("body".into()))?;
+    }
+    write_key(&mut world, "photo/thumbnail", VersionedAction::Delete { version_id: None })?;
+    world.run_for(CATCH_UP_DURATION)?;
+    let result = world.call_gateway(|gateway| async move {
+        let prefixes = PrefixSet::new(vec!["photo/".into()]).expect("one prefix is valid");
+        let (subscriptions, late_targets) = (gateway.create_subscriptions(), Default::default());
+        let erasure = subscriptions.erase_changes(
+            FEED_BUCKET_ID,
+            FEED_BUCKET,
+            &prefixes,
+            Instant::now(),
+            &late_targets,
+            true,
+        );
+        Ok(erasure.await.map_err(|error| error.to_string()))
+    })?;
+    ensure!(result.clone().is_err_and(|message| message.contains("does not list")), "{result:?}");
+    Ok(())
+}
+
 /// Format 4 did not store what it had sent, and another writer's object must not be deleted.
 #[test]
 #[should_panic = "known issue: the late write remains"]
@@ -324,7 +351,14 @@ fn the_erasure_of_a_key_with_a_late_write_keeps_other_writes() -> anyhow::Result
         let subscriptions = gateway.create_subscriptions();
         let late_targets = parking_lot::Mutex::default();
         subscriptions
-            .erase_changes(FEED_BUCKET_ID, FEED_BUCKET, &prefixes, Instant::now(), &late_targets)
+            .erase_changes(
+                FEED_BUCKET_ID,
+                FEED_BUCKET,
+                &prefixes,
+                Instant::now(),
+                &late_targets,
+                true,
+            )
             .await?;
         Ok(late_targets.into_inner())
     })?;

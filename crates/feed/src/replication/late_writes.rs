@@ -13,6 +13,8 @@ use crate::{MARKER_HEADER, RemoteMarker, RemoteObject, TargetResult};
 
 /// MinIO counts the marker, and the whole name of each header, toward this limit of user metadata.
 const MAX_METADATA_BYTES: usize = 2048;
+/// Leaves half of MinIO's limit of all headers to the signature, the SDK and a proxy.
+const MAX_HEADER_BYTES: usize = 4096;
 const MARKER_BYTES: usize = MARKER_HEADER.len() + 16;
 
 impl Replication {
@@ -24,12 +26,18 @@ impl Replication {
         remote.marker == RemoteMarker::Present(self.compute_marker(key))
     }
 
-    /// Returns `None` if the metadata of `value` leaves no room for a marker.
+    /// Returns `None` if the attributes of `value` leave no room for a marker.
     pub(super) fn select_marker(&self, key: &str, value: &ObjectValue) -> Option<u64> {
         let metadata =
             value.attributes.headers.iter().filter(|(name, _)| name.starts_with("x-amz-"));
         let byte_count: usize = metadata.map(|(name, value)| name.len() + value.len()).sum();
-        (byte_count + MARKER_BYTES <= MAX_METADATA_BYTES).then(|| self.compute_marker(key))
+        let header_bytes =
+            value.attributes.headers.iter().map(|(name, value)| name.len() + value.len());
+        let tag_bytes =
+            value.attributes.tags.iter().map(|(key, value)| 3 * (key.len() + value.len()));
+        let total_bytes: usize = header_bytes.chain(tag_bytes).sum();
+        (byte_count + MARKER_BYTES <= MAX_METADATA_BYTES && total_bytes <= MAX_HEADER_BYTES)
+            .then(|| self.compute_marker(key))
     }
 
     /// The writes that can have produced `remote`, except those of the current `row`.

@@ -55,7 +55,7 @@ const MAX_SCAN_TASK_COUNT: usize = MAX_TASK_COUNT / 2;
 /// The changes of this period share a checkpoint.
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 /// The shard whose consumer lists the target for all shards.
-const SWEEP_SHARD_ID: ShardId = ShardId(0);
+pub const SWEEP_SHARD_ID: ShardId = ShardId(0);
 
 struct Replicator {
     consumer: Consumer,
