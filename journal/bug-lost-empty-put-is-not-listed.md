@@ -13,6 +13,7 @@ it, so 6,000 deleted empty objects kept 49 MiB until the weekly pass, and that `
 **Not covered.** Deletions, and changes of tags, ACLs and metadata, are not listed. Neither are empty objects of earlier releases.
 
 **Cost.** An empty PUT takes one sync on `parity + 1` disks, and gets `SlowDown` like any upload while too few of them work or have space.
-If all those copies are lost, `fsck` lists the object, although a GET of it succeeds.
+If all those copies are lost, `fsck` lists the object, although a GET of it succeeds. `remove-unreadable` then drops only the chunk. It first
+removed the object, as another tester found (`recovery/readable_empty_object_is_removed`).
 
 **Tests.** The cases `recovery/lost_empty_put_is_not_listed` and `recovery/reclaim_hides_lost_empty_put`, and `tests/s3/test_empty_objects.py`.

@@ -50,6 +50,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("recovery/recovered_controller_ignores_newer_shards", 50),
     Case("recovery/lost_empty_put_is_not_listed", 60),
     Case("recovery/reclaim_hides_lost_empty_put", 20),
+    Case("recovery/readable_empty_object_is_removed", 20, flags="--backup"),
     Case("known/lost_completion_is_not_listed", 20),
     Case("known/scrub_skips_mirror_groups", 40),
     Case("known/status_healthy_with_different_mirror", 100),

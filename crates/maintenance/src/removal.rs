@@ -102,7 +102,7 @@ impl Context {
             next_cursor = page.next_cursor;
             let create_entry =
                 |user: &BlobUser| LostEntry { object: owner.object.clone(), kind: (*user).into() };
-            entries.extend(page.users.iter().map(create_entry));
+            entries.extend(page.users.iter().filter(|_| !page.is_padding).map(create_entry));
             if !is_dry_run {
                 let command = Command::RemoveAndReportUnreadable(UnreadableRemoval {
                     owner: owner.clone(),

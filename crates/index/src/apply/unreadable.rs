@@ -9,7 +9,7 @@ use crate::change::{Change, ChangeKind};
 use crate::keys::{encode_part_key, encode_upload_key};
 use crate::maintenance::{BlobUser, UnreadableRemoval, find_chunk_row, has_blob};
 use crate::protocol::Rejection;
-use crate::rows::{PartRow, UploadId, UploadRow};
+use crate::rows::{Content, PartRow, UploadId, UploadRow};
 
 impl Applier<'_, '_> {
     pub(super) fn remove_unreadable(
@@ -33,6 +33,14 @@ impl Applier<'_, '_> {
                     if let Some(row) =
                         object.filter(|row| has_blob(&row.value.content, owner.blob_id))
                     {
+                        // An empty object has lost only its padding.
+                        if row.value.digest.size == 0 {
+                            self.release_content(&owner.object, &row)?;
+                            let mut row = row;
+                            row.value.content = Content::Empty;
+                            self.update_version(&mut key, row);
+                            continue;
+                        }
                         if key.current.as_ref() == Some(&row) {
                             self.record_loss(&owner.object, &row)?;
                         }

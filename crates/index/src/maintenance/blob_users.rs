@@ -32,6 +32,8 @@ pub struct BlobUserPage {
     pub users: Vec<BlobUser>,
     /// Whether the blob is still being uploaded, and so may yet get a user.
     pub is_open: bool,
+    /// Whether the users are empty objects, which a removal keeps.
+    pub is_padding: bool,
     /// `None` after the key's last row.
     pub next_cursor: Option<Vec<u8>>,
 }
@@ -64,10 +66,12 @@ pub fn list_blob_users(
 ) -> io::Result<BlobUserPage> {
     let ChunkOwner { object, blob_id, .. } = owner;
     let mut users = Vec::new();
+    let mut is_padding = false;
     if let Some(row) = reader.find_current(object)?
         && has_blob(&row.value.content, *blob_id)
     {
         users.push(BlobUser::Version(row.get_version().id));
+        is_padding = row.value.digest.size == 0;
     }
     let uploads = Table::Uploads.encode_range(object.bucket_id, &format!("{}\0", object.key));
     let versions = encode_version_key(object, u64::MAX)..encode_versions_end(object);
@@ -94,13 +98,14 @@ pub fn list_blob_users(
                 && has_blob(&row.value.content, *blob_id)
             {
                 users.push(BlobUser::Version(row.get_version().id));
+                is_padding = row.value.digest.size == 0;
             }
             Ok(ScanStep::Next)
         })?;
     }
     let blob: Option<BlobRow> = reader.get(&encode_blob_key(*blob_id))?;
     let is_open = blob.is_some_and(|blob| matches!(blob.state, BlobState::Open { .. }));
-    Ok(BlobUserPage { users, is_open, next_cursor })
+    Ok(BlobUserPage { users, is_open, is_padding, next_cursor })
 }
 
 fn find_part(reader: &Reader, upload: &UploadRow, blob_id: BlobId) -> io::Result<Option<BlobUser>> {
