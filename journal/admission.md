@@ -285,10 +285,10 @@ No read-back failed. At 3x, 1-3% of the PUTs counted as errors; in the other run
 
 ### What remains
 
-- **One gateway could starve another,** until they [shared their pressure](bug-gateway-starves-another.md) after all. Any target that rises with a gateway's own served fraction favors the gateway that is ahead. On real
+- **One gateway can still starve another,** also after [a second attempt](bug-gateway-starves-another.md). Any target that rises with a gateway's own served fraction favors the gateway that is ahead. On real
   cores the one behind also reads more refused bodies, and so is slower. Only a signal that gateways share can end that. For the same reason, a gateway
   may keep refusing when an overload ends through more capacity, if the others keep the latency slightly above its target.
 - **A quiet key misses 100 ms.** Beside 750 closed-loop clients on two cores its p99 was 684 ms, and nothing was refused. The latched policy refused
   4,124 of those clients' PUTs, and had 118 ms. Runs of 8 s gave 26-807 ms for the two policies, but are invalid: the quiet client seems to start 7 s late, and
   a tmpfs of 16 GiB reaches the index's reserve. The test for a constant backlog is probably too narrow for real noise.
-- The model's bound of 80 ms on every answer of an established overload holds for its seed, but for none of three others. That is [fixed](bug-overload-bound-depended-on-seed.md).
+- The model's bound of 80 ms on every answer of an established overload holds for its seed, but for none of three others. That is [mostly fixed](bug-overload-bound-depended-on-seed.md).

@@ -1,4 +1,4 @@
-# One gateway starved another
+# One gateway starves another (open)
 
 **Found by** the independent check of overload, a model. It was a known issue.
 
@@ -6,14 +6,12 @@
 
 **Cause.** A gateway lowers its target latency with the fraction that it refuses. The first to refuse so aimed below the latency that the other kept, got an even smaller share, and refused more.
 
-**Fix.** Gateways exchange their pressures through an index node every 100 ms, and take their target from the mean. They then refused 492 and 2,406, 1,536 and 1,560, and 988 and 1,712 in three runs.
-One that cannot reach that node decides alone, as before.
+**Attempt.** In dcebc52c, gateways exchanged their pressures through an index node every 100 ms, and took their target from the mean. They then refused 492 and 2,406, 1,536 and 1,560, and 988 and 1,712 in three runs.
 
-**What failed.** [An earlier attempt](admission.md#sixteen-cores) shared only the pressure. In a slight overload, a gateway that had not yet refused anything then kept a backlog of up to 1 s, and a third of the successes were slow.
-Now, once any gateway has refused, all keep their backlogs shorter until the pressure is 0 again.
-That made a lightly loaded gateway refuse bursts beside a flooded one. So a gateway with under a quarter of the busiest one's demand uses only its own pressure.
+[An earlier attempt](admission.md#sixteen-cores) had made a third of the successes of a slight overload slow. Shorter backlogs at all gateways, once any had refused, cured that in the model.
+A gateway with under a quarter of the busiest one's demand kept its own pressure, because it otherwise refused bursts.
 
-**Cost.** A new RPC, `ExchangePressure`, ten times per second from each gateway that receives uploads. A gateway whose own cores are overloaded also shortens the others' queues.
-The throughput of several gateways on saturated cores was checked only in the model.
+**Why it was undone.** An independent tester, a model, limited one gateway's link to 100 Mbit/s. Its pressure lowered the target of a healthy gateway, which then refused 1,967 of 4,000 PUTs instead of none, in one run.
+That is worse than the unequal shares. A gateway's pressure must count for others only if its bottleneck is one that they share. Comparing their latencies might show that, and was not tried.
 
-**Tests.** `gateways_with_equal_loads_share_the_refusals_of_an_overload` and `gateway_with_a_light_load_refuses_nothing_beside_a_flooded_one` in `object-store/src/admission/tests`, and `tests/cases/overload/gateway_starves_another.py`.
+**Test.** `tests/cases/overload/gateway_starves_another.py`, which is expected to fail. `faulty_gateway_sheds_healthy.py` beside it must pass.

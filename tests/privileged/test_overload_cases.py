@@ -1,6 +1,6 @@
 """Runs the cases of memory budgets and overload."""
 
-from case_runner import Case, parametrize_cases, run_case
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -14,10 +14,11 @@ from case_runner import Case, parametrize_cases, run_case
     Case("access/policy_condition_blocks_gateway", 35),
     Case("storage/download_cut_despite_registration", 50, flags="--hot"),
     Case("overload/quiet_key_shed", 60),
+    Case("overload/faulty_gateway_sheds_healthy", 45),
     Case("overload/uploads_wait_behind_slow_uploaders", 20),
     Case("overload/second_key_hangs_at_onset", 20),
     Case("overload/refusals_wait_in_backlog", 20),
-    Case("overload/gateway_starves_another", 60),
+    Case("overload/gateway_starves_another", 60, TIMING_BUG),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -10,7 +10,6 @@ use groupstore_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::gateway_pressure::add_pressure_handler;
 use crate::heartbeat::{Heartbeat, HeartbeatResponse};
 use crate::{ClusterMap, ControllerClient, NodeDescriptor};
 
@@ -107,7 +106,6 @@ impl ControllerService {
         });
         router
             .add_handler(move |_: Request<DescribeNode>, responder| responder.respond(&descriptor));
-        add_pressure_handler(router);
     }
 
     fn receive_heartbeat(&self, heartbeat: Heartbeat) -> HeartbeatResponse {

@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use groupstore_blob::{BlobClient, ClusterKeys, DamageReport};
 use groupstore_consensus::ExecuteError;
 use groupstore_consensus::store::SpaceLevel;
-use groupstore_controller::{ControllerClient, MapWatch, PRESSURE_EXCHANGE_INTERVAL};
+use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::protocol::{Command, Receipt};
 use groupstore_index::{IndexClient, get_raft_group_id};
 use groupstore_runtime::Environment;
-use groupstore_types::{BucketId, NodeId, ObjectKey, ShardId};
-use tokio::time::{Instant, sleep};
+use groupstore_types::{BucketId, ObjectKey, ShardId};
+use tokio::time::Instant;
 
 use crate::admission::{Admission, ClusterLatencies};
 use crate::stages::RequestStage;
@@ -122,24 +122,6 @@ impl ObjectStore {
             return Err(RefusalReason::ShardBusy.into());
         }
         Ok(self.admission.admit_request(context, request, shard_id).await?)
-    }
-
-    /// Shares the pressure of uploads with the other gateways. `node_id` is this one's. Never returns.
-    pub async fn exchange_pressure_periodically(
-        self: Arc<Self>,
-        controller: ControllerClient,
-        node_id: NodeId,
-    ) {
-        let gate = &self.admission.uploads;
-        loop {
-            sleep(PRESSURE_EXCHANGE_INTERVAL).await;
-            let report = gate.create_pressure_report();
-            let others = match report.requested_rate > 0.0 {
-                true => controller.exchange_pressure(node_id, report).await,
-                false => None,
-            };
-            gate.set_pressure_of_others(others.unwrap_or_default());
-        }
     }
 
     /// The shard does not depend on the bucket.

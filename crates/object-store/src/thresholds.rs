@@ -106,10 +106,6 @@ pub const DOWNLOAD_QUEUE_DELAYS: QueueDelays =
 /// The work that may wait at a gate. Even under pressure some does, as slots become free in batches.
 pub const GATE_QUEUE_DELAYS: QueueDelays =
     QueueDelays { max: REQUEST_TIMEOUT, min: Duration::from_millis(6) };
-/// Once any gateway has refused uploads, the backlogs of all shrink with their shared pressure, up to this one.
-pub const MAX_SHARED_BACKLOG_PRESSURE: f64 = 0.35;
-/// A gateway with less than this fraction of the busiest one's demand uses only its own pressure.
-pub const MAX_QUIET_GATEWAY_USAGE: f64 = 0.25;
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
 /// The lowest limit drains a gateway's queues within this time.

@@ -180,9 +180,6 @@ impl Options {
         let maps = node.controller.start_heartbeats(node_id, map, Vec::new);
         let damage_handler = create_damage_handler(node.client().clone(), maps.clone());
         let objects = ObjectStore::start(&node.controller, maps.clone(), options, damage_handler);
-        tokio::spawn(
-            objects.clone().exchange_pressure_periodically(node.controller.clone(), node_id),
-        );
         self.feed.start_worker(
             &node,
             &objects,

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_controller::PressureReport;
 use groupstore_runtime::metrics::{IntGauge, get_state_gauge};
 use groupstore_types::ShardId;
 use parking_lot::{Mutex, MutexGuard};
@@ -394,14 +393,6 @@ impl Gate {
         }
         self.state.lock().history.record_refusal(object_key, Instant::now());
         Err(RefusalReason::ClusterBusy)
-    }
-
-    pub fn create_pressure_report(&self) -> PressureReport {
-        self.state.lock().limit.create_pressure_report(Instant::now())
-    }
-
-    pub fn set_pressure_of_others(&self, others: PressureReport) {
-        self.state.lock().limit.set_pressure_of_others(others);
     }
 
     fn record_sample(&self, state: &mut State, sample: Sample, now: Instant) {

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use groupstore_controller::PressureReport;
 use tokio::time::Instant;
 
 use super::pressure::{Demand, DemandWindow, PressureMeter, scale_delay};
@@ -134,7 +133,10 @@ impl AdaptiveLimit {
         self.max_wait = REQUEST_TIMEOUT
             .saturating_sub(summary.latency.min(self.target_latency).mul_f64(1.5))
             .clamp(ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT);
-        let backlog = scale_delay(GATE_QUEUE_DELAYS, self.pressure.compute_backlog_pressure());
+        // Only the full pressure causes a first refusal. Below it, the backlog may still be absorbed.
+        let pressure = self.pressure.compute_pressure();
+        let pressure = if is_shedding { pressure } else { pressure.floor() };
+        let backlog = scale_delay(GATE_QUEUE_DELAYS, pressure);
         self.max_waiter_count =
             (is_shedding || summary.latency >= self.target_latency).then_some(
                 (self.limit * backlog.div_duration_f64(self.target_latency)).ceil() as usize,
@@ -146,22 +148,9 @@ impl AdaptiveLimit {
         self.max_waiter_count.unwrap_or(usize::MAX)
     }
 
-    /// Nothing is reported after a pause.
-    pub fn create_pressure_report(&self, now: Instant) -> PressureReport {
-        if self.has_paused(now) { PressureReport::default() } else { self.pressure.create_report() }
-    }
-
-    pub fn set_pressure_of_others(&mut self, others: PressureReport) {
-        self.pressure.others = others;
-    }
-
-    fn has_paused(&self, now: Instant) -> bool {
-        now >= self.last_sample_time + REQUEST_TIMEOUT
-    }
-
     /// Forgets what was measured before a pause. Call it only while no slot is in use.
     pub fn reset_after_pause(&mut self, now: Instant) {
-        if self.has_paused(now) {
+        if now >= self.last_sample_time + REQUEST_TIMEOUT {
             *self = Self::new(self.queue_delays);
         }
     }

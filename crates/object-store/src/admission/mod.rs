@@ -100,7 +100,7 @@ pub(crate) type LatencySource = Arc<dyn Fn() -> ClusterLatencies + Send + Sync>;
 
 pub(crate) struct Admission {
     reads: Arc<Gate>,
-    pub uploads: Arc<Gate>,
+    uploads: Arc<Gate>,
     mutations: Arc<Gate>,
     pub downloads: Arc<Gate>,
     key_limiters: BTreeMap<String, Arc<KeyLimiter>>,

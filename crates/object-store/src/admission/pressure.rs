@@ -5,18 +5,13 @@
 //!
 //! The pressure is 1 at an unserved fraction that exceeds the throughput which short queues cost. So the
 //! refusals that a short delay causes cannot keep it that short on all gateways.
-//!
-//! Gateways share their pressures for uploads. One that served its whole demand would otherwise keep
-//! long queues in the cluster, in which those that aim for short ones get almost no share.
 
 use std::time::Duration;
 
-use groupstore_controller::PressureReport;
-
 use crate::thresholds::{
     DEMAND_NOISE_FACTOR, DEMAND_TIME_CONSTANT, EARLIER_DEMAND_TIME_FACTOR, MAX_BURST_SECONDS,
-    MAX_QUIET_GATEWAY_USAGE, MAX_SHARED_BACKLOG_PRESSURE, MAX_STANDING_BACKLOG_CHANGE,
-    MAX_WINDOW_WEIGHT, MIN_STANDING_BACKLOG, QueueDelays, UNSERVED_FRACTION_AT_MIN_DELAY,
+    MAX_STANDING_BACKLOG_CHANGE, MAX_WINDOW_WEIGHT, MIN_STANDING_BACKLOG, QueueDelays,
+    UNSERVED_FRACTION_AT_MIN_DELAY,
 };
 
 /// The requests of one window.
@@ -52,11 +47,6 @@ pub struct PressureMeter {
     /// The fraction of the time in which a quiet key met a backlog of constant length. That is a fixed
     /// number of clients, who can wait at the gate instead of delaying the quiet key in the cluster.
     standing_backlog_fraction: f64,
-    is_shedding: bool,
-    /// Whether any gateway has been shedding since the shared pressure was last 0.
-    has_any_shed: bool,
-    /// The sum of the other gateways' reports.
-    pub others: PressureReport,
 }
 
 impl PressureMeter {
@@ -87,45 +77,9 @@ impl PressureMeter {
             && self.excess_rate.abs() < MAX_STANDING_BACKLOG_CHANGE * self.requested_rate;
         let delays_quiet_key = has_standing_backlog && has_quiet_key;
         update_average(&mut self.standing_backlog_fraction, delays_quiet_key.into());
-
-        self.is_shedding = is_shedding;
-        self.has_any_shed =
-            (self.has_any_shed || self.sum_reports().is_shedding) && self.compute_pressure() > 0.0;
     }
 
-    /// A gateway with little of the demand cannot starve the others, and so need not yield to them.
-    fn sum_reports(&self) -> PressureReport {
-        let is_quiet =
-            self.requested_rate < MAX_QUIET_GATEWAY_USAGE * self.others.max_requested_rate;
-        self.create_report() + if is_quiet { PressureReport::default() } else { self.others }
-    }
-
-    /// Returns the mean over all gateways, weighted by their demand.
     pub fn compute_pressure(&self) -> f64 {
-        let sum = self.sum_reports();
-        (sum.weighted_pressure / sum.requested_rate.max(1.0)).min(1.0)
-    }
-
-    /// Returns the pressure that shortens the backlog at the gate. Only the full pressure causes the
-    /// first refusal of an overload. Below it, the backlog may still be absorbed.
-    pub fn compute_backlog_pressure(&self) -> f64 {
-        let own_pressure = self.compute_own_pressure().min(1.0);
-        let own_pressure = if self.is_shedding { own_pressure } else { own_pressure.floor() };
-        let max_shared_pressure = if self.has_any_shed { MAX_SHARED_BACKLOG_PRESSURE } else { 0.0 };
-        own_pressure.max(self.compute_pressure().min(max_shared_pressure))
-    }
-
-    pub fn create_report(&self) -> PressureReport {
-        PressureReport {
-            requested_rate: self.requested_rate,
-            max_requested_rate: self.requested_rate,
-            weighted_pressure: self.requested_rate * self.compute_own_pressure(),
-            is_shedding: self.is_shedding,
-        }
-    }
-
-    /// Can exceed 1, up to 2.
-    fn compute_own_pressure(&self) -> f64 {
         // All gateways see the demand fall, and return to long queues together. One that stayed
         // behind would bear the whole cost of the short queues, and so keep its pressure.
         let demand_drop =
@@ -135,7 +89,10 @@ impl PressureMeter {
         let max_pressure = self.backlog_seconds / MAX_BURST_SECONDS - 1.0;
         // A backlog that is draining looks constant in some windows, but not in half of them.
         let min_pressure = (2.0 * self.standing_backlog_fraction - 1.0).max(0.0);
-        (unserved_fraction / UNSERVED_FRACTION_AT_MIN_DELAY).min(max_pressure).max(min_pressure)
+        (unserved_fraction / UNSERVED_FRACTION_AT_MIN_DELAY)
+            .min(max_pressure)
+            .max(min_pressure)
+            .min(1.0)
     }
 
     fn compute_demand_fraction(&self, rate: f64) -> f64 {

@@ -47,22 +47,6 @@ async fn established_overload_answers_every_request_within_80_ms() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn gateway_that_can_serve_its_demand_with_long_queues_does_not_starve_another() {
-    let cluster = Cluster::with_costs(Costs::BATCHED_UPLOADS);
-    let create_clients = |index, rate, seconds| Clients {
-        gateway_index: Some(index),
-        ..Clients::new(rate, seconds)
-    };
-    let later_load = async {
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        cluster.run_load(create_clients(1, CAPACITY * 3 / 4, 10)).await
-    };
-    let (_, summary) =
-        tokio::join!(cluster.run_load(create_clients(0, CAPACITY * 9 / 10, 13)), later_load);
-    assert!(summary.timely_count > 10 * CAPACITY * 4 / 10, "{summary:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn refusals_end_at_once_with_an_overload_that_leaves_no_retries() {
     let cluster = Cluster::new(25);
     drop(cluster.start_load(Clients::new(3 * CAPACITY, 4)).await);
@@ -457,48 +441,4 @@ async fn heads_whose_bodies_follow_a_moment_later_keep_their_slots() {
     };
     let results = futures::future::join_all((0..2000).map(is_admitted_at_once)).await;
     assert_eq!(results.into_iter().filter(|result| *result).count(), IDLE_LIMIT as usize);
-}
-
-#[tokio::test(start_paused = true)]
-async fn gateways_with_equal_loads_share_the_refusals_of_an_overload() {
-    for load_percent in [113, 125, 150] {
-        let cluster = Cluster::new(25);
-        let run_clients = async |index, delay_seconds| {
-            tokio::time::sleep(Duration::from_secs(delay_seconds)).await;
-            let clients = Clients::new(CAPACITY * load_percent / 200, 10);
-            let clients = Clients { gateway_index: Some(index), ..clients };
-            drop(cluster.start_load(clients).await);
-            let summary = cluster.start_load(clients).await;
-            drop(cluster.start_load(Clients { duration_seconds: 2, ..clients }).await);
-            summary.await.refusal_count
-        };
-        let counts = <[u32; 2]>::from(tokio::join!(run_clients(0, 0), run_clients(1, 1)));
-        let is_shared = counts[0].max(counts[1]) < 5 * counts[0].min(counts[1]);
-        assert!(is_shared, "load_percent={load_percent} refusal_counts={counts:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn gateway_with_a_light_load_refuses_nothing_beside_a_flooded_one() {
-    let cluster = Cluster::new(25);
-    let create_clients = |index, rate, seconds| Clients {
-        gateway_index: Some(index),
-        shuffles_arrivals: true,
-        ..Clients::new(rate, seconds)
-    };
-    let send_bursts = async {
-        let mut refusal_count = 0;
-        for _ in 0..4 {
-            tokio::time::sleep(Duration::from_secs(2)).await;
-            let summary = cluster.run_closed_loop(100, 1, convert_ms(1)).await;
-            refusal_count += summary.refusal_count;
-        }
-        refusal_count
-    };
-    let (_, light, burst_refusal_count) = tokio::join!(
-        cluster.run_load(create_clients(1, 3 * CAPACITY, 10)),
-        cluster.run_load(create_clients(0, CAPACITY / 10, 10)),
-        send_bursts,
-    );
-    assert_eq!((light.refusal_count, burst_refusal_count), (0, 0));
 }

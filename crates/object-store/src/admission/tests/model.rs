@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use groupstore_controller::{PRESSURE_EXCHANGE_INTERVAL, PressureReport};
 use groupstore_types::ShardId;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -82,8 +81,6 @@ pub struct Clients {
     pub runs_cycles: bool,
     /// Without this, first attempts precede the retries of the same millisecond.
     pub shuffles_arrivals: bool,
-    /// All gateways in turn if `None`.
-    pub gateway_index: Option<u32>,
 }
 
 impl Clients {
@@ -98,7 +95,6 @@ impl Clients {
             shard_id: None,
             runs_cycles: false,
             shuffles_arrivals: false,
-            gateway_index: None,
         }
     }
 
@@ -145,7 +141,7 @@ impl Cluster {
             };
             Admission::new(SHARD_COUNT.into(), &[], Arc::new(get_cluster_latencies))
         };
-        let cluster = Arc::new(Self {
+        Arc::new(Self {
             gateways: (0..GATEWAY_COUNT).map(create_gateway).collect(),
             costs: Costs::UPLOADS.into(),
             queue_end: Instant::now().into(),
@@ -155,21 +151,7 @@ impl Cluster {
             stalled_shard_count: 0.into(),
             next_key: 0.into(),
             random: StdRng::seed_from_u64(read_seed()).into(),
-        });
-        tokio::spawn(cluster.clone().exchange_pressures_periodically());
-        cluster
-    }
-
-    async fn exchange_pressures_periodically(self: Arc<Self>) {
-        let mut reports = [PressureReport::default(); GATEWAY_COUNT];
-        for (index, gateway) in self.gateways.iter().enumerate().cycle() {
-            sleep(PRESSURE_EXCHANGE_INTERVAL / GATEWAY_COUNT as u32).await;
-            reports[index] = PressureReport::default();
-            let others =
-                reports.into_iter().fold(PressureReport::default(), |sum, report| sum + report);
-            gateway.uploads.set_pressure_of_others(others);
-            reports[index] = gateway.uploads.create_pressure_report();
-        }
+        })
     }
 
     pub fn set_seed(&self, seed: u64) {
@@ -255,7 +237,7 @@ impl Cluster {
     async fn run_upload(&self, client_index: u32, clients: Clients, summary: &Mutex<Summary>) {
         let key = self.next_key.fetch_add(1, Relaxed).to_string();
         let first_start = Instant::now();
-        let gateway = self.get_gateway(clients.gateway_index.unwrap_or(client_index));
+        let gateway = self.get_gateway(client_index);
         let shard_id = ShardId(self.random.lock().random_range(0..SHARD_COUNT));
         let shard_id = clients.shard_id.unwrap_or(shard_id);
         for attempt_index in 0..=clients.retry_count {
