@@ -19,5 +19,6 @@ A first chunk that has not entered the window after 1 s, or 1.3 s if more follow
 With syncs of 100 ms, 30 clients that started 8 MiB uploads together got 7 refusals, against none. Each is one run on a busy machine.
 
 **Limit.** Clients that have begun their bodies are never cut. If many pause and then all resume at once, they share the disks, and so take as long as those need for their bytes.
+`test_paused_uploads_that_resume_together_are_answered_within_two_seconds` shows that, and is expected to fail.
 
 **Test.** `test_onset_of_an_overload_is_answered_within_two_seconds` in `tests/gateway/test_running_uploads.py`.

@@ -169,3 +169,26 @@ def test_onset_of_an_overload_is_answered_within_two_seconds(
         statuses, durations = zip(*asyncio.run(upload_photos()), strict=True)
     assert set(statuses) == {200, 503}
     assert max(durations) < 2
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="known issue that depends on timing")
+def test_paused_uploads_that_resume_together_are_answered_within_two_seconds(tmp_path):
+    """The disks need over 4 s for all uploads, of which none may be cut."""
+    body, sent_length = VIDEO[:3_000_000], 300_000
+    with start_slow_cluster(tmp_path, "10MB", 256) as client, contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(client)) for _ in range(60)]
+        for connection in connections:
+            connection.sendall(format_head(client, "PUT", "paused", len(body)) + body[:sent_length])
+            time.sleep(0.03)
+        time.sleep(1)
+
+        def finish_upload(connection):
+            connection.sendall(body[sent_length:])
+            start = time.monotonic()
+            receive_response(connection)
+            return time.monotonic() - start
+
+        with ThreadPoolExecutor(len(connections)) as pool:
+            max_duration = max(pool.map(finish_upload, connections))
+    if max_duration >= 2:
+        raise TimeoutError(f"{max_duration=} after the last byte was sent")

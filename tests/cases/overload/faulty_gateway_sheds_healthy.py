@@ -1,7 +1,7 @@
 """A gateway with a slow network link must not make a healthy gateway refuse uploads.
 
 The disks can take about 530 PUT/s. The healthy gateway gets a burst of 250 PUTs each second. The
-other gets 250 PUT/s, and its link to the cluster carries about 50. The control leaves that one idle.
+other gets 250 PUT/s, and its link to the cluster carries about 50. The control leaves it idle.
 With `--pause` its link is intact, and it is stopped for 90% of the time, as under a CPU quota.
 """
 
