@@ -8,7 +8,7 @@
 
 **Fix.** `ProtectChunk` gives such a chunk only a blob row that marks it. The chunk moves to a row of its own when it is released or becomes noncurrent.
 
-**Cost.** One more lookup in apply when an unsealed inline chunk is released.
+**Cost.** One more lookup in apply when an inline chunk is released.
 
 **Tests.** `test_paused_downloads_of_an_unsealed_object_block_no_read` in `tests/gateway/test_running_downloads.py`, and
 the two tests of protected chunks in `crates/index/tests/shard/cleanup.rs`.

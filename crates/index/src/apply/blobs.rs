@@ -118,7 +118,7 @@ impl Applier<'_, '_> {
             Content::Empty => BlobExtent::EMPTY,
             Content::Inline { blob_id, chunk } => {
                 let object = object.clone();
-                let state = match self.is_inline_chunk_protected(blob_id, &chunk)? {
+                let state = match self.is_blob_protected(blob_id)? {
                     true => BlobState::Protected { version_count: 1 },
                     false => BlobState::Closed,
                 };
@@ -206,10 +206,6 @@ impl Applier<'_, '_> {
         Ok(matches!(state, Some(BlobState::Protected { .. })))
     }
 
-    fn is_inline_chunk_protected(&self, blob_id: BlobId, chunk: &Chunk) -> io::Result<bool> {
-        Ok(chunk.seal.is_none() && self.is_blob_protected(blob_id)?)
-    }
-
     /// A duplicate that outlived its request's record must not refer to a chunk that was moved, because
     /// the removal of its blob releases it.
     pub(super) fn check_not_moved(&self, content: &Content) -> ApplyResult {
@@ -263,9 +259,7 @@ impl Applier<'_, '_> {
     ) -> io::Result<()> {
         let extents = match &row.value.content {
             Content::Empty => return Ok(()),
-            content @ Content::Inline { blob_id, chunk }
-                if self.is_inline_chunk_protected(*blob_id, chunk)? =>
-            {
+            content @ Content::Inline { blob_id, .. } if self.is_blob_protected(*blob_id)? => {
                 let extent = self.close_as_blob(object, content.clone())?;
                 self.release_extents(&[extent]);
                 return Ok(());

@@ -195,7 +195,7 @@ impl BlobExtent {
     }
 }
 
-/// Exists as long as any chunk row of the blob does, and for an unsealed inline chunk that is protected.
+/// Exists as long as any chunk row of the blob does, and for an inline chunk that was protected while unsealed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobRow {
     pub object: ObjectKey,

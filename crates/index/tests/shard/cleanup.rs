@@ -1,4 +1,5 @@
 use groupstore_index::erasure::{ListPrefixTasks, PrefixSet, PrefixTask};
+use groupstore_index::maintenance;
 use groupstore_index::protocol::{
     Command, Completion, IndexedChunk, Mutation, NewPart, Outcome, Query, Receipt, Rejection,
 };
@@ -7,7 +8,7 @@ use groupstore_index::rows::{
     BlobExtent, CleanupKind, Content, MAX_FIXED_INLINE_LENGTH, ObjectValue, UploadId,
 };
 use groupstore_index::scan::ScanPage;
-use groupstore_types::{BlobId, Chunk, ChunkOwner, Layout};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, DataKeyId, Layout};
 
 use crate::versioned_shard::{create_chunk_put, get_version_id};
 use crate::{BUCKET_ID, Shard, create_object_key};
@@ -267,6 +268,32 @@ fn protected_unsealed_chunk_stays_inline_and_keeps_its_grace_as_a_noncurrent_ver
     shard.mutate_key("photo", Mutation::Delete).unwrap();
     shard.mutate_key("photo", Mutation::DeleteVersion(version_id)).unwrap();
     assert_eq!(shard.count_rows(b"bc"), 2);
+    shard.run_cleanup(1, MIN_AGE_MS);
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
+}
+
+#[test]
+fn protected_inline_chunk_leaves_no_row_after_its_encryption_and_deletion() {
+    let shard = &mut Shard::create_versioned();
+    let version_id = get_version_id(shard.mutate_key("photo", create_chunk_put(1)));
+    let (object, blob_id) = (create_object_key(), BlobId(1_u128.to_be_bytes()));
+    shard.run_command(Command::ProtectChunk { object: object.clone(), blob_id }).unwrap();
+    let owner = ChunkOwner { object, blob_id, chunk_index: 0 };
+    let query = maintenance::Query::FindChunks(vec![owner.clone()]);
+    let expected = shard.query_maintenance::<Vec<Option<Chunk>>>(query).remove(0).unwrap();
+    let seal = ChunkSeal {
+        key_id: DataKeyId([1; 4]),
+        salt: [0; 8],
+        digest: [0; 4],
+        has_customer_key: false,
+    };
+    let mut relocated = Chunk { seal: Some(seal), ..expected.clone() };
+    relocated.locations[0].offset = 7;
+    let relocation = maintenance::Relocation { owner, expected, relocated };
+    shard
+        .run_command(Command::Maintenance(maintenance::Command::Relocate(vec![relocation])))
+        .unwrap();
+    shard.mutate_key("photo", Mutation::DeleteVersion(version_id)).unwrap();
     shard.run_cleanup(1, MIN_AGE_MS);
     assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
 }
