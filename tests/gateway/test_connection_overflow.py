@@ -14,7 +14,7 @@ from local_cluster import LocalCluster, create_certificate, wait_until
 from s3_clients import create_client
 
 # With `--nofile=1024`, a gateway has 116 connections without a slot.
-CLIENT_COUNT = 170
+CLIENT_COUNT = 250
 ROUND_TRIP_SECONDS = 0.25
 
 
