@@ -3,7 +3,7 @@
 **Found by** a tester, a model, in the fix that archives a recovery's changes before its snapshot is complete.
 
 **How it shows.** After the documented procedure, which adds empty index nodes, a restore 18 s later lost every new PUT of 5 to 9 of 16 shards, on disks
-of 5 MB/s (3 of 3 runs). It said that the archive was incomplete. In one run without the empty nodes it lost 17 s, and did not say so.
+of 5 MB/s (3 of 3 runs). It said that the archive was incomplete. Without the empty nodes, 2 of 4 runs lost 15 to 17 s, and it called the archive complete.
 
 **Likely cause,** from the code. The survivor first archives its last minute of changes again. Leadership then moves to a new replica, which lacks the rest.
 

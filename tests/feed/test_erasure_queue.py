@@ -112,7 +112,8 @@ def test_pass_looks_up_no_record_of_an_audited_group(tmp_path):
     with FeedCluster(tmp_path) as cluster:
         client, bucket = cluster.create_client(), cluster.create_bucket()
         name = create_marker("audited")
-        for number in range(20):
+        # No object is empty: a pass may relocate its one-byte record, whose new group is unaudited.
+        for number in range(1, 20):
             for account in name, "kept":
                 client.put_object(
                     Bucket=bucket, Key=f"{account}/{number}", Body=bytes(5000 * number)
@@ -120,7 +121,7 @@ def test_pass_looks_up_no_record_of_an_audited_group(tmp_path):
         run_pass(cluster)
         run_pass(cluster)
         lookup_count = cluster.sum_metrics("storage")[LOOKUP_METRIC]
-        assert cluster.read_json("admin", "erase", f"{bucket}/{name}/")["version_count"] == 20
+        assert cluster.read_json("admin", "erase", f"{bucket}/{name}/")["version_count"] == 19
         assert list_files_with(cluster, name) == []
         assert cluster.sum_metrics("storage")[LOOKUP_METRIC] == lookup_count > 0
 
