@@ -17,7 +17,7 @@ def check_behaviour(directory, is_control):
         cluster.create_client(retries={"total_max_attempts": 5}).create_bucket(Bucket="photos")
         client, nodes = cluster.create_client(), cluster.list_nodes("index")
 
-        def delete_batch():
+        def delete_batch(pause_seconds=2):
             start, result = time.monotonic(), "ok"
             try:
                 response = client.delete_objects(
@@ -27,7 +27,7 @@ def check_behaviour(directory, is_control):
             except ClientError as error:
                 result = error.response["Error"]["Code"]
             seconds = round(time.monotonic() - start, 1)
-            time.sleep(2)
+            time.sleep(pause_seconds)
             return result, seconds
 
         for node in nodes:
@@ -41,7 +41,9 @@ def check_behaviour(directory, is_control):
                 os.kill(node["pid"], signal_number)
             delete_batch()
         time.sleep(5)
-        after = [delete_batch() for _ in range(8)]
+        # A commit that begins just after a periodic one needs two syncs, which exceed the deadline.
+        # With equal pauses, every request can have that phase.
+        after = [delete_batch(2 + 0.03 * index) for index in range(8)]
     return any(result == "ok" for result, _ in after), f"before={before} after={after}"
 
 

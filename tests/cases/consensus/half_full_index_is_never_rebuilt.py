@@ -45,10 +45,20 @@ def check_rebuild(is_control):
         content = bytearray(path.read_bytes())
         content[len(content) // 3] ^= 1
         path.write_bytes(content)
+        identity_file = node.directory / "identity"
+        identity = identity_file.read_bytes()
+
+        def has_discarded_store():
+            # The quarantined copy may be removed within seconds, so it cannot be waited for.
+            try:
+                return identity_file.read_bytes() != identity
+            except FileNotFoundError:
+                return True
+
         node.start()
         wait_until(node.is_ready)
         cluster.run_command("admin", "scrub", timeout_seconds=10)
-        wait_until(lambda: any(node.directory.glob("damaged-2*")))
+        wait_until(has_discarded_store)
         is_rebuilt = poll_until(lambda: node.is_ready() and cluster.is_healthy(), 30)
         problems = cluster.get_status()["problems"]
         print(node.log_file.read_text()[-300:])
