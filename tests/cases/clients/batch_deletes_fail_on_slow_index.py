@@ -43,7 +43,7 @@ def check_behaviour(directory, is_control):
         time.sleep(5)
         # A commit that begins just after a periodic one needs two syncs, which exceed the deadline.
         # With equal pauses, every request can have that phase.
-        after = [delete_batch(2 + 0.03 * index) for index in range(8)]
+        after = [delete_batch(2 + 0.06 * index) for index in range(8)]
     return any(result == "ok" for result, _ in after), f"before={before} after={after}"
 
 
