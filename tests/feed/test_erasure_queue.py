@@ -126,6 +126,18 @@ def test_pass_looks_up_no_record_of_an_audited_group(tmp_path):
         assert cluster.sum_metrics("storage")[LOOKUP_METRIC] == lookup_count > 0
 
 
+def test_erased_empty_object_leaves_no_name(tmp_path):
+    with FeedCluster(tmp_path) as cluster:
+        client, bucket = cluster.create_client(), cluster.create_bucket()
+        name = create_marker("empty")
+        for account in name, "kept":
+            client.put_object(Bucket=bucket, Key=f"{account}/0")
+        run_pass(cluster)
+        assert list_files_with(cluster, name)
+        assert cluster.read_json("admin", "erase", f"{bucket}/{name}/")["version_count"] == 1
+        assert list_files_with(cluster, name) == []
+
+
 def test_versions_of_several_pages_are_removed_and_the_receipt_outlives_the_bucket(
     cluster, client, bucket, key
 ):

@@ -171,7 +171,11 @@ def test_onset_of_an_overload_is_answered_within_two_seconds(
     assert max(durations) < 2
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="known issue that depends on timing")
+class LateResponseError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=LateResponseError, strict=False, reason="known issue; depends on timing")
 def test_paused_uploads_that_resume_together_are_answered_within_two_seconds(tmp_path):
     """The disks need over 4 s for all uploads, of which none may be cut."""
     body, sent_length = VIDEO[:3_000_000], 300_000
@@ -191,4 +195,4 @@ def test_paused_uploads_that_resume_together_are_answered_within_two_seconds(tmp
         with ThreadPoolExecutor(len(connections)) as pool:
             max_duration = max(pool.map(finish_upload, connections))
     if max_duration >= 2:
-        raise TimeoutError(f"{max_duration=} after the last byte was sent")
+        raise LateResponseError(f"{max_duration=} after the last byte was sent")

@@ -203,9 +203,9 @@ fn a_scan_replaces_a_copy_from_before_the_clocks_were_set_back() -> anyhow::Resu
 #[test]
 fn a_scan_keeps_the_copies_of_objects_that_format_4_removed_without_a_record() -> anyhow::Result<()>
 {
-    for is_other_store in [false, true] {
+    for (is_other_store, hides_keys) in [(false, false), (true, false), (true, true)] {
         let mut world = start_cluster_with_target(2, is_other_store)?;
-        world.targets.state.lock().hides_keys = is_other_store;
+        world.targets.state.lock().hides_keys = hides_keys;
         world.call_gateway(|gateway| {
             gateway.set_versioning(FEED_BUCKET, FEED_BUCKET_ID, Versioning::Enabled)
         })?;
