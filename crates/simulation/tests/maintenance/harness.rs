@@ -524,7 +524,8 @@ impl Cluster {
     }
 
     pub async fn commit_body(&self, body: &Body) -> Outcome {
-        let value = ObjectValue { content: body.to_content(), ..Default::default() };
+        let mut value = ObjectValue { content: body.to_content(), ..Default::default() };
+        value.digest.size = body.bytes.len() as u64;
         self.mutate_object(body, Mutation::Put(Box::new(value))).await
     }
 
