@@ -190,7 +190,7 @@ impl Collection<'_> {
     }
 
     /// Returns the free space that one job may use. Other jobs and the writer need the rest.
-    async fn measure_usable_bytes(&self) -> Result<u64> {
+    pub async fn measure_usable_bytes(&self) -> Result<u64> {
         Ok(self.worker.volume.get_space().await?.available_bytes / 8)
     }
 

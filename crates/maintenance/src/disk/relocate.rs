@@ -21,7 +21,7 @@ impl Collection<'_> {
         let mode = if is_local { ScanMode::Payloads } else { ScanMode::Headers };
         // Without room for all copies, each batch is erased before the next one is copied.
         let is_incremental = is_local && usable_bytes < scan.get_live_bytes();
-        let (skipped_extents, max_batch_bytes) = match is_incremental {
+        let (skipped_extents, mut max_batch_bytes) = match is_incremental {
             true => (&[][..], usable_bytes.min(MAX_BATCH_BYTES)),
             false => (&scan.dead_extents[..], MAX_BATCH_BYTES),
         };
@@ -34,6 +34,8 @@ impl Collection<'_> {
             drop(copy);
             if is_incremental {
                 self.erase_extents(&extents).await?;
+                // Each batch waits for the archive, so it must grow with the space that was freed.
+                max_batch_bytes = self.measure_usable_bytes().await?.min(MAX_BATCH_BYTES);
             }
         }
         let is_dead = |range: &Extent| {

@@ -303,6 +303,8 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
     // The free space holds the archive's changes only a few at a time.
     cluster.hosts.advance_time(2000);
     limit_capacity();
+    // After an earlier compaction, the last batches would be too few dead bytes for another one.
+    cluster.change_map(&[MapChange::SetReclamationHold(Some("test".into()))]);
     let (mut live, mut deleted) = (Vec::new(), Vec::new());
     for batch in bodies.chunks(40) {
         let (kept_bodies, deleted_bodies) = cluster.keep_every_nth(batch, 2);
@@ -313,6 +315,7 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
             check_usage();
         }
     }
+    cluster.change_map(&[MapChange::SetReclamationHold(None)]);
     cluster.wait_until(|| check_usage() < used_bytes * 2 / 3 && !cluster.has_remains(&deleted));
     cluster.assert_intact(&live);
 }
