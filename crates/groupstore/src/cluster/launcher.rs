@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use futures::future::try_join_all;
 use groupstore_controller::catalog::Credential;
 use groupstore_controller::{
     ClusterSettings, ControllerClient, Role, announce_index_addresses, initialize_cluster,
 };
+use groupstore_index::feed::ListFeeds;
 use groupstore_rpc::{Client, ClusterSecret, Lane, Method, Ping, Request, Responder, Router};
 use groupstore_runtime::{Environment, Network, TcpNetwork};
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,9 @@ pub const STATE_FILE_NAME: &str = "launcher.json";
 pub const START_TIMEOUT: Duration = Duration::from_secs(120);
 const HINT_INTERVAL: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Exceeds the time for which a restarted shard waits for the listing of its archive.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(8);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_QUEUED_REQUESTS: usize = 256;
 
 /// What the launcher remembers between runs.
@@ -152,6 +157,7 @@ impl Launcher {
         // Gateways start last, so that their first map already lists every disk.
         self.start_nodes(select_nodes(Role::Storage)).await?;
         self.start_nodes(select_nodes(Role::Gateway)).await?;
+        self.wait_for_shards().await;
         self.publish_manifest()
     }
 
@@ -165,6 +171,27 @@ impl Launcher {
                 addresses.join(","),
                 self.manifest.secret_file.display()
             );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// A restarted shard refuses requests until it has been compared with its archive. One that stays
+    /// unavailable must not keep the others from being used.
+    async fn wait_for_shards(&self) {
+        let controller =
+            ControllerClient::new(self.client.clone(), &self.manifest.list_index_addresses());
+        let query_shards = async || {
+            let deadline = Instant::now() + QUERY_TIMEOUT;
+            let index = controller.create_index_client(&*controller.refresh_map(deadline).await?);
+            let queries =
+                index.list_shards().map(|shard_id| index.query(shard_id, ListFeeds, deadline));
+            anyhow::Ok(try_join_all(queries).await?)
+        };
+        let deadline = Instant::now() + SHARD_TIMEOUT;
+        while let Err(error) = query_shards().await {
+            if Instant::now() >= deadline {
+                return eprintln!("{error}");
+            }
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -622,7 +622,9 @@ fn restore_reads_disks_that_cannot_be_written() {
 
 #[test]
 fn erasure_pass_is_blocked_by_full_disks_but_not_by_long_snapshots() {
-    let cluster = Cluster::start_with_shards(0, 64);
+    let cluster = Cluster::start_with_shards(0, 128);
+    // The snapshots alone take about 80 s on these disks.
+    *cluster.hosts.timeout.lock() = Duration::from_secs(180);
     wait_for_goal(&cluster, ArchiveGoal::Redundant);
     cluster.delete_objects(&cluster.put_objects(500, 100));
     let set_condition = |condition: DiskCondition| {

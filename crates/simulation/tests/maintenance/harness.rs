@@ -93,6 +93,8 @@ struct IndexHost {
 /// The simulated processes. Storage node `i` has host index `i`, and node and directory ID `i + 1`.
 pub struct Hosts {
     pub options: MaintenanceOptions,
+    /// The simulated time after which the test counts as hung.
+    pub timeout: Mutex<Duration>,
     shard_count: u16,
     pub disks: Vec<SimulatedDisk>,
     storage_processes: Mutex<Vec<Option<Process>>>,
@@ -160,6 +162,7 @@ impl Hosts {
             storage_processes: Mutex::new((0..MAX_STORAGE_NODE_COUNT).map(|_| None).collect()),
             start_errors: Arc::default(),
             index_hosts: Mutex::default(),
+            timeout: Mutex::new(TIMEOUT),
             main_process: Mutex::new(Process::start(std::future::pending())),
             secret: Mutex::default(),
             shutdown_signals: Default::default(),
@@ -329,7 +332,8 @@ impl Hosts {
             }
             drop(guard);
             let now = self.fabric.lock().now + STEP;
-            assert!(now < TIMEOUT, "the test exceeded {TIMEOUT:?} of simulated time");
+            let timeout = *self.timeout.lock();
+            assert!(now < timeout, "the test exceeded {timeout:?} of simulated time");
             Fabric::deliver_packets(&self.fabric, now);
             self.system.unix_time_ms.fetch_add(1, Ordering::Relaxed);
             self.main_process.lock().run_for(STEP);
