@@ -9,11 +9,11 @@ and wrote a new archive, and the restore lost 39 of 100 objects.
 so the empty listing counted as complete, before the new nodes had reported the rollback.
 
 **Fix.** A restarted group of which no snapshot is listed also lists the other groups. If one of them has found a rollback, it refuses
-too. If they have archives, it serves only after the 5 s timeout. In any case it writes nothing for a further 5 s, in which a report can arrive.
+too. It serves unless one has found a rollback, but writes nothing for 5 s, in which a report can arrive. Refusing requests for that time
+was tried: it made every restart of a new cluster take 5 s, because some groups have no snapshot yet.
 
 **Not covered.** The rollback is missed if no group's archive shows it on the old disks, and the new nodes start later than that.
 
-**Cost.** The first archive after an upgrade from a release without one starts 5 s later. A group whose archive is lost serves 5 s
-later after a restart of all its replicas.
+**Cost.** The first archive after an upgrade from a release without one starts 5 s later.
 
 **Test.** The case `known/rollback_hidden_by_new_disks`, also with `--cold`.

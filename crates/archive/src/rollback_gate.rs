@@ -185,11 +185,6 @@ impl RollbackGate {
         self.state.lock().is_reported()
     }
 
-    /// Whether the group has no verdict, and refuses requests for that reason.
-    pub fn awaits_verdict(&self, group_id: RaftGroupId) -> bool {
-        self.state.lock().groups.get(&group_id).is_some_and(GroupState::awaits_verdict)
-    }
-
     /// Whether the group has waited long enough for the disks that have not answered.
     pub fn has_wait_expired(&self, group_id: RaftGroupId) -> bool {
         self.state.lock().groups.get(&group_id).is_some_and(|group| {

@@ -62,6 +62,8 @@ def find_violation():
                     bodies[f"{key}-{number}"] = b"new"
 
         map_concurrently(send_requests, keys, 32)
+        # A restore may lose the last second of the shards that were not rolled back.
+        time.sleep(3)
         cluster.restore_index()
         results = count_read_results(client, bodies)
         has_violation = "NoSuchKey" in answers or results != {"correct": len(bodies)}

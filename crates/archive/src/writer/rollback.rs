@@ -74,7 +74,8 @@ impl Writer {
         Ok(())
     }
 
-    /// For a group of which no snapshot is listed. That is normal only if no group has an archive yet.
+    /// For a group of which no snapshot is listed. That is normal in a new cluster, so the group serves
+    /// unless another one has found a rollback.
     async fn check_other_groups(&self, map: &ClusterMap) -> Result {
         let gate = &self.resources.rollback_gate;
         let listing = fetch_listing(&self.resources, map, None).await;
@@ -82,8 +83,6 @@ impl Writer {
         if files.any(|file| file.kind == FileKind::Rollback && file.lineage == self.lineage) {
             gate.set_verdict(self.group_id, Verdict::RolledBack);
             Err(ArchiveError::RolledBack)
-        } else if !listing.files.is_empty() && gate.awaits_verdict(self.group_id) {
-            Err(ArchiveError::AwaitingDisks)
         } else {
             Ok(())
         }
