@@ -55,6 +55,17 @@ def test_goodput_steps_on_one_set_of_live_objects(run_benchmark):
     assert lines[-2:] == ["lowest_missed=none", "goodput=20"]
 
 
+def test_breakdown_attributes_the_delayed_syncs_to_appends_and_commits(run_benchmark):
+    lines = run_benchmark("breakdown", *CYCLES, "--rate=20", "--duration-seconds=2")
+    [put] = parse_fields(lines, "stages operation=PutObject group=typical")
+    milliseconds = dict(pair.split(":") for pair in put["ms"].split(","))
+    # Each sync is delayed by at least 2 ms.
+    assert float(milliseconds["append"]) >= 2 and float(milliseconds["commit"]) >= 2
+    [storage] = parse_fields(lines, "nodes role=storage")
+    assert float(storage["sync"]) > 0
+    assert {row["phase"] for row in parse_fields(lines, "finished")} == {"preload", "cycles"}
+
+
 def test_compare_prints_each_ratio_to_the_first_system(run_benchmark):
     systems = (f"{BINARY}@10", "groupstore@20")
     lines = run_benchmark("compare", *systems, *STEPS, "--max-steps=1", "--round-count=1")

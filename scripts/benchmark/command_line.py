@@ -9,6 +9,7 @@ from typing import Protocol
 import benchmark
 from benchmark import (
     aging,
+    breakdown,
     comparison,
     erasure,
     goodput,
@@ -34,6 +35,7 @@ class Subcommand(Protocol):
 
 SUBCOMMANDS: dict[str, Subcommand] = {
     "lifecycle": lifecycle,
+    "breakdown": breakdown,
     "goodput": goodput,
     "compare": comparison,
     "overload": overload,

@@ -16,7 +16,7 @@ from pathlib import Path
 from benchmark.feeds import EventCounter, describe_delays, replicate_bucket, subscribe_counter
 from benchmark.host import measure_disk_bytes, warm_memory
 from benchmark.lifecycle_report import Run, print_results
-from benchmark.load_generator import BUCKET, LoadGenerator, start_generator
+from benchmark.load_generator import BUCKET, LoadGenerator, SecondHandler, start_generator
 from benchmark.output import format_fields
 from benchmark.slow_requests import copy_logs, print_digest
 from benchmark.systems import (
@@ -85,19 +85,25 @@ class Lifecycle:
             *options.bench_arguments,
         ]
 
-    def measure_rate(self, rate: int, *arguments: str) -> Run:
+    def measure_rate(
+        self, rate: int, *arguments: str, observe_second: SecondHandler | None = None
+    ) -> Run:
         """Preloads the live objects, runs the load once, and prints the results."""
         defaults = (f"--rate={rate}", f"--connections={count_connections(rate)}")
         with start_generator(
             self.system, self.list_bench_arguments(*defaults, *arguments)
         ) as generator:
-            return self.follow_run(generator, rate)
+            return self.follow_run(generator, rate, observe_second)
 
-    def follow_run(self, generator: LoadGenerator, rate: int) -> Run:
+    def follow_run(
+        self, generator: LoadGenerator, rate: int, observe_second: SecondHandler | None = None
+    ) -> Run:
         """Prints the results of the generator's next run. Exits if an answer was wrong."""
         options, samples, disk_bytes, metrics = self.options, [], [], []
 
         def handle_second(second: int) -> None:
+            if observe_second:
+                observe_second(second)
             if second % options.window_seconds == 0 or second == options.duration_seconds:
                 samples.append(generator.take_sample())
                 used_bytes = measure_disk_bytes(self.system.storage_directories)
