@@ -13,7 +13,9 @@ The table was still only in memory. So 62 and 64 PUTs were lost when all peers r
 learned the paused process's ID. Each node now saves its table in the file `processes`.
 
 **Limit.** Frames do not wait for that file, or full disks would block every restart. If it cannot be written or is rolled back on every peer
-before they all restart, the paused process is unknown again.
+before they all restart, the paused process is unknown again. With `--unsaved`, the case makes those writes fail, and lost 3 to 42 acknowledged
+PUTs in 13 of 13 runs. It is expected to fail. Not tried: a node could also save its own process ID, so that a copy fences its predecessor. That
+would not help if its own disk is full too.
 
 **Cost.** Up to about 600 bytes per index node in each frame while a peer rejoins, and two syncs on each peer when an index node starts.
 

@@ -38,6 +38,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("consensus/fence_forgotten_after_restarts", 50),
     Case("consensus/fence_forgotten_after_restarts", 50, flags="--together"),
     Case("consensus/fence_forgotten_after_restarts", 50, flags="--before-copy"),
+    Case("consensus/fence_forgotten_after_restarts", 60, TIMING_BUG, "--unsaved"),
     Case("consensus/half_full_index_is_never_rebuilt", 90),
     Case("consensus/sigterm_restart_on_full_disk", 40),
     Case("consensus/second_sigterm_loses_floor", 40),

@@ -4,6 +4,9 @@ Trigger: index-0 is paused, and a copy of its directory replaces it. index-1 and
 with SIGTERM, one at a time. index-0 resumes during a partition between {index-0, index-2,
 gateway-0} and {the copy, index-1, gateway-1}. --control omits the two restarts. With --together
 all three restart at once, and with --before-copy the two restart before the copy starts.
+
+--unsaved implies --before-copy. Before its pause, index-0 restarts while its peers cannot write
+their file `processes`, as on a full disk. With --control they can.
 """
 
 import shutil
@@ -12,6 +15,9 @@ import sys
 import time
 
 from harness import Cluster, poll_until, run, run_case, wait_until
+
+IS_UNSAVED = "--unsaved" in sys.argv
+RESTARTS_BEFORE_COPY = IS_UNSAVED or "--before-copy" in sys.argv
 
 
 def restart_in_turn(nodes):
@@ -37,6 +43,12 @@ def check_fence(is_control):
         cluster.store_objects(["/photos"], None)
         for gateway_index in range(2):
             cluster.send_requests("PUT", ["/photos/first"], b"x", gateway_index)
+        if IS_UNSAVED:
+            # A directory at the path of the temporary file makes each write fail.
+            for node in () if is_control else (second, third):
+                (node.directory / "processes.tmp").mkdir()
+            restart_in_turn([original])
+            wait_until(cluster.is_healthy)
         copy = cluster.create_node("index", original.name)
         original.process.send_signal(signal.SIGSTOP)
         time.sleep(0.5)
@@ -44,13 +56,13 @@ def check_fence(is_control):
         # gateway-0 keeps the address of the original.
         isolated = [(cluster.gateways[0], node) for node in (copy, second, third)]
         cluster.cut_links(isolated)
-        if "--before-copy" in sys.argv:
+        if RESTARTS_BEFORE_COPY:
             restart_in_turn([second, third])
         copy.start()
         wait_until(copy.is_ready)
         if "--together" in sys.argv:
             restart_together([copy, second, third])
-        elif not is_control and "--before-copy" not in sys.argv:
+        elif not is_control and not RESTARTS_BEFORE_COPY:
             restart_in_turn([second, third])
         sides = [[original, third, cluster.gateways[0]], [copy, second, cluster.gateways[1]]]
         pairs = [(left, right) for left in sides[0] for right in sides[1]]
