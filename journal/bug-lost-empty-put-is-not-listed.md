@@ -17,3 +17,7 @@ If all those copies are lost, `fsck` lists the object, although a GET of it succ
 removed the object, as another tester found (`recovery/readable_empty_object_is_removed`).
 
 **Tests.** The cases `recovery/lost_empty_put_is_not_listed` and `recovery/reclaim_hides_lost_empty_put`, and `tests/s3/test_empty_objects.py`.
+
+**Review** of the tests that this fix changed, by a model that did not change them: as strict as before. `test_pass_looks_up_no_record_of_an_audited_group` stores the same 38 records
+as it did, with the same assertions. `test_erased_empty_object_leaves_no_name` covers the empty object that it lost, and first checks that the name is in a file. The maintenance
+simulation gives its objects their size, without which all would count as empty; no assertion changed.

@@ -15,3 +15,8 @@ A command that had under 1 s marks no shard: otherwise, as another tester showed
 **Cost.** A batch that is refused for a known stall deletes none of its keys, where it used to delete those on the healthy shards.
 
 **Test.** `tests/gateway/test_running_batches.py` and `tests/cases/clients/batch_deletes_fail_on_slow_index.py`.
+
+**Review** of that case's varied pauses, by a model that did not write them: as strict as before. Without the guard in `record_shard_result` it failed 4 of 4 runs.
+With equal pauses and the guard, it failed 1 of 12, which was traced. An idle slow disk is probed with a sync once per second. A commit that begins within 100 ms after a probe needs two
+syncs of 800 ms, exceeds its deadline and marks the shard, so the next batch fails too. Two failed batches and their pauses took 7.05 s, so the third had the first one's phase.
+Each got `SlowDown` within 2 s, as promised, so that was no product bug.

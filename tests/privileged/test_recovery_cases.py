@@ -27,6 +27,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/new_replica_serves_rollback", 55),
     Case("known/new_replica_serves_rollback", 55, flags="--keep-storage"),
     Case("known/rollback_served_before_controller", 50),
+    Case("known/rollback_served_before_controller", 50, flags="--partition"),
     Case("known/rollback_to_before_recovery", 55, flags="--restore"),
     Case("known/rolling_restart_without_verdict", 60),
     Case("known/backup_restore_misses_moved_archive", 40),

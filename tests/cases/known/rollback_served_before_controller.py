@@ -2,13 +2,18 @@
 
 Six index nodes are reverted. Four of them start first, with a majority of some shards but not of
 the controller. The storage nodes and the gateway keep running. --control starts all six together.
+
+With --partition, the three nodes without a replica of the controller never reach it. That extends
+the moment in which the gateway serves, and their shards have not yet listed their archives.
 """
 
 import collections
 import contextlib
 import itertools
+import os
 import signal
 import subprocess
+import sys
 import time
 
 from botocore.exceptions import ClientError
@@ -22,6 +27,23 @@ from recovery_cluster import (
     run_case,
 )
 
+PARTITION_GROUP_ID = 20000
+
+
+def spawn_partitioned_nodes(cluster, names, unreachable_names):
+    ports = ",".join(cluster.get_address(name).partition(":")[2] for name in unreachable_names)
+    rules = (
+        "add table inet faults\n"
+        "add chain inet faults output { type filter hook output priority 0; }\n"
+        f"add rule inet faults output meta skgid {PARTITION_GROUP_ID} "
+        f"tcp dport {{ {ports} }} drop\n"
+    )
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    group_id = os.getgid()
+    os.setgid(PARTITION_GROUP_ID)
+    cluster.spawn_nodes(*names)
+    os.setgid(group_id)
+
 
 def find_violation():
     with Cluster(index_count=6, shard_count=24) as cluster:
@@ -29,7 +51,8 @@ def find_violation():
         create_bucket(client)
         put_objects(client, "photos", create_bodies("earlier", 20))
         time.sleep(3)
-        late_names = [] if IS_CONTROL else sorted(cluster.list_voters()[0])[:2]
+        controller_names = cluster.list_voters()[0]
+        late_names = [] if IS_CONTROL else sorted(controller_names)[:2]
         cluster.signal_nodes(signal.SIGSTOP, *cluster.index_names)
         time.sleep(0.2)
         for name in cluster.index_names:
@@ -43,7 +66,11 @@ def find_violation():
         cluster.destroy_nodes(*cluster.index_names)
         for name in cluster.index_names:
             (cluster.directory / f"{name}.copy").rename(cluster.directory / name)
-        cluster.spawn_nodes(*(name for name in cluster.index_names if name not in late_names))
+        early_names = set(cluster.index_names) - set(late_names)
+        if "--partition" in sys.argv:
+            spawn_partitioned_nodes(cluster, early_names - controller_names, controller_names)
+            early_names &= controller_names
+        cluster.spawn_nodes(*sorted(early_names))
         time.sleep(10)
         answers, keys = collections.Counter(), list(bodies)
         cluster.spawn_nodes(*late_names)
