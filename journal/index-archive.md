@@ -96,6 +96,10 @@ cleared, a snapshot that failed twice, or a lag of 15 s.
 The test of that found a second cause. A removal waited for the checkpoint of any closed segment with the file's entries, which takes one sync per shard, and
 its retries failed meanwhile (14 of 20 seeds, even on eight disks instead of three). A removal now overwrites those entries, as it does in the open segment.
 
+That test's timeout rose from 120 to 180 s of simulated time. A model that did not make the change reviewed it: the workload and the assertions are the original ones, and the timeout
+only detects a hang. The pass takes 76 to 79 s after its blocker has cleared, which left the set-up little room. A slower pass is now noticed 60 s later; its duration is no promise.
+The test passed over 90 runs without a failure.
+
 ## Frees in bursts
 
 The archive cost a fifth of the goodput, with a tail that barely depended on the rate. One flush ends the waits of all storage nodes, so all of
