@@ -15,3 +15,5 @@ A gateway with under a quarter of the busiest one's demand kept its own pressure
 That is worse than the unequal shares. A gateway's pressure must count for others only if its bottleneck is one that they share. Comparing their latencies might show that, and was not tried.
 
 **Test.** `tests/cases/overload/gateway_starves_another.py`, which is expected to fail. `faulty_gateway_sheds_healthy.py` beside it must pass.
+The admission model showed it at 1.5 times the capacity, on a seed that was traced: one gateway of three refused three quarters of its uploads, and 15% of the capacity was served within 100 ms
+instead of over 70%. `overload_of_the_cores_keeps_goodput_with_another_seed` is expected to fail. Its seed gives 59%, and was not traced.

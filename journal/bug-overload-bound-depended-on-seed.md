@@ -11,7 +11,12 @@ so queues added about 35 ms, and not the documented 28. A request could also wai
 
 **Cost.** Shorter queues make smaller batches, which was not measured on real cores. A backlog of 5 ms left a refusal after the end of an overload for 4 of 30 seeds.
 
-**Remains.** `backlog_of_a_stall_drains_without_refusals_beside_a_quiet_key` fails for 11 of 30 other seeds. In the one that was traced, the stall of 900 ms
-started refusals at one gateway, which ended about 4 s later.
+**Other seeds.** Four of the model's tests failed for some of 24 other seeds:
+
+| Test | Failed | Verdict |
+|---|--:|---|
+| `backlog_of_a_stall_drains...`, `refusals_end_with_a_stall...` | 5 and 1 | A product bug, [fixed](bug-stall-window-starts-refusals.md) |
+| `overload_of_the_cores...` | 4 | A product bug, open. The worst seed was traced: [one gateway starves](bug-gateway-starves-another.md) |
+| `established_overload...` | 4 of 120 | The slowest of 72,000 answers took 81 ms. The bound is this model's measured maximum, and no promise. It is unchanged |
 
 **Test.** `established_overload_answers_every_request_within_80_ms` now runs five seeds. `SEED_OFFSET=N` tries others in all of the model's tests.

@@ -122,13 +122,19 @@ impl AdaptiveLimit {
         });
         self.target.record_latency(latency, self.limit == MIN_LIMIT, duration);
         self.target_latency = self.target.compute_target(self.pressure.compute_pressure());
+        let previous_limit = self.limit;
         self.update_limit(&summary, is_shedding);
-        self.update_queue_bounds(&summary, is_shedding);
+        self.update_queue_bounds(&summary, is_shedding, previous_limit);
         self.samples.clear();
         self.window_start = now;
     }
 
-    fn update_queue_bounds(&mut self, summary: &WindowSummary, is_shedding: bool) {
+    fn update_queue_bounds(
+        &mut self,
+        summary: &WindowSummary,
+        is_shedding: bool,
+        previous_limit: f64,
+    ) {
         // A request must still have time for the cluster's work.
         self.max_wait = REQUEST_TIMEOUT
             .saturating_sub(summary.latency.min(self.target_latency).mul_f64(1.5))
@@ -137,10 +143,11 @@ impl AdaptiveLimit {
         let pressure = self.pressure.compute_pressure();
         let pressure = if is_shedding { pressure } else { pressure.floor() };
         let backlog = scale_delay(GATE_QUEUE_DELAYS, pressure);
-        self.max_waiter_count =
-            (is_shedding || summary.latency >= self.target_latency).then_some(
-                (self.limit * backlog.div_duration_f64(self.target_latency)).ceil() as usize,
-            );
+        // The window that contains a stall shows almost no throughput, and cuts the limit until the
+        // next one ends. So a first refusal needs two windows with a low limit.
+        let limit = if is_shedding { self.limit } else { self.limit.max(previous_limit) };
+        self.max_waiter_count = (is_shedding || summary.latency >= self.target_latency)
+            .then_some((limit * backlog.div_duration_f64(self.target_latency)).ceil() as usize);
     }
 
     /// Beyond this many waiters, the oldest are refused.

@@ -162,8 +162,10 @@ async fn distant_cluster_reaches_its_capacity() {
 
 #[tokio::test(start_paused = true)]
 async fn refusals_end_with_a_stall_although_the_latency_exceeds_the_target_of_an_overload() {
-    for (stall_ms, causes_refusals) in [(1200, false), (1600, true)] {
+    for (seed, stall_ms, causes_refusals) in [(0, 1200, false), (100, 1200, false), (0, 1600, true)]
+    {
         let cluster = Cluster::new(25);
+        cluster.set_seed(seed);
         let clients = Clients::new(CAPACITY * 9 / 10, 2);
         cluster.run_load(clients).await;
         cluster.extra_latency_ms.store(70, Relaxed);
@@ -255,6 +257,20 @@ async fn overload_of_the_cores_keeps_goodput_and_fails_no_read_back_or_deletion(
         assert!(summary.timely_count > 30 * CAPACITY * min_timely_percent / 100, "{summary:?}");
         assert_eq!((summary.failed_read_count, summary.failed_deletion_count), (0, 0));
     }
+}
+
+/// A known issue: a gateway that refuses nothing keeps long queues in the cluster. Which seeds show
+/// it depends on the policy.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "too few uploads are timely")]
+async fn overload_of_the_cores_keeps_goodput_with_another_seed() {
+    let cluster = Cluster::with_costs(Costs::CYCLES);
+    cluster.set_absolute_seed(20);
+    drop(cluster.start_load(Clients::new_cycles(CAPACITY / 2, 2)).await);
+    let clients = Clients { retry_count: 2, ..Clients::new_cycles(CAPACITY * 150 / 100, 30) };
+    let summary = cluster.run_load(clients).await;
+    let min_timely_count = 30 * CAPACITY * 70 / 100;
+    assert!(summary.timely_count > min_timely_count, "too few uploads are timely: {summary:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -382,16 +398,20 @@ async fn closed_loop_clients_wait_at_the_gate_only_if_a_quiet_key_gains_from_it(
 
 #[tokio::test(start_paused = true)]
 async fn backlog_of_a_stall_drains_without_refusals_beside_a_quiet_key() {
-    let cluster = Cluster::with_costs(Costs::BATCHED_UPLOADS);
-    let (summary, _, ()) = tokio::join!(
-        cluster.run_load(Clients::new(CAPACITY * 115 / 100, 12)),
-        cluster.run_load(Clients { access_key: "quiet", ..Clients::new(30, 12) }),
-        async {
-            tokio::time::sleep(Duration::from_secs(2)).await;
-            *cluster.queue_end.lock() += convert_ms(900);
-        },
-    );
-    assert_eq!(summary.refusal_count, 0);
+    // With seed 55, one gateway has only stalled requests in the window that contains the stall.
+    for seed in [0, 55] {
+        let cluster = Cluster::with_costs(Costs::BATCHED_UPLOADS);
+        cluster.set_seed(seed);
+        let (summary, _, ()) = tokio::join!(
+            cluster.run_load(Clients::new(CAPACITY * 115 / 100, 12)),
+            cluster.run_load(Clients { access_key: "quiet", ..Clients::new(30, 12) }),
+            async {
+                tokio::time::sleep(Duration::from_secs(2)).await;
+                *cluster.queue_end.lock() += convert_ms(900);
+            },
+        );
+        assert_eq!(summary.refusal_count, 0, "seed={seed}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

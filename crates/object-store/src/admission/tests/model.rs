@@ -155,7 +155,12 @@ impl Cluster {
     }
 
     pub fn set_seed(&self, seed: u64) {
-        *self.random.lock() = StdRng::seed_from_u64(read_seed() + seed);
+        self.set_absolute_seed(read_seed() + seed);
+    }
+
+    /// Ignores `SEED_OFFSET`.
+    pub fn set_absolute_seed(&self, seed: u64) {
+        *self.random.lock() = StdRng::seed_from_u64(seed);
     }
 
     /// Draws from half to one and a half times `mean_ms`.
