@@ -13,6 +13,8 @@ too. It serves unless one has found a rollback, but writes nothing for 5 s, in w
 was tried: it made every restart of a new cluster take 5 s, because some groups have no snapshot yet.
 
 **Not covered.** The rollback is missed if no group's archive shows it on the old disks, and the new nodes start later than that.
+`known/archive_only_on_later_nodes` shows the loss, and with `--read` the old state's answers. Both are expected to fail. No fix was tried: to the
+old index, such a cluster looks like one that has not written its first snapshots.
 
 **Cost.** The first archive after an upgrade from a release without one starts 5 s later.
 

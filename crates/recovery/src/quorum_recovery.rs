@@ -58,14 +58,18 @@ struct Discovery {
 /// A restore starts every log anew, and selects a higher range of IDs. Until a group's next snapshot,
 /// its archive is from a lower range than the survivors' `range_number`, and is older at any index.
 fn is_archive_newer(group: &ArchivedGroup, quorum: &LostQuorum, range_number: u64) -> bool {
-    let (last_term, _) = quorum.last_entry;
-    // The archive's term is its writer's, who may have archived only a part of the earlier terms.
-    // Within one history, the survivor has every entry up to its commit index.
-    let is_contained = group.get_last_index() <= quorum.commit_index
-        && group.get_term() < last_term + TERM_MARGIN / 2;
-    let is_ahead = (group.get_term(), group.get_last_index()) > quorum.last_entry && !is_contained;
+    let is_ahead = is_archive_ahead(group.get_term(), group.get_last_index(), quorum);
     (compute_range_number(group.get_recovery_id()), is_ahead || group.is_rolled_back())
         > (range_number, false)
+}
+
+/// `writer_term` is that of the last leader that archived a change, who may have archived only a part
+/// of the earlier terms. Within one history, the survivor has every entry up to its commit index.
+fn is_archive_ahead(writer_term: u64, last_index: u64, quorum: &LostQuorum) -> bool {
+    let (last_term, _) = quorum.last_entry;
+    let is_contained =
+        last_index <= quorum.commit_index && writer_term < last_term + TERM_MARGIN / 2;
+    (writer_term, last_index) > quorum.last_entry && !is_contained
 }
 
 impl QuorumRecovery {
@@ -249,5 +253,34 @@ impl QuorumRecovery {
         let (term, index) = (copy.term, copy.last_index);
         Ok(RaftGroupImport::start_replacement(client, quorum.group_id, &voters, term, index)
             .await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use groupstore_consensus::protocol::Peer;
+    use groupstore_types::NodeId;
+
+    use super::*;
+
+    /// The leader of term 6 has the survivor's 100 entries of term 5, and is lost during their archiving.
+    #[test]
+    #[should_panic = "known issue: the archive replaces a survivor that has all of it"]
+    fn survivor_is_preferred_to_a_backlog_that_ends_among_its_last_entries() {
+        let source = Peer { node_id: NodeId(1), address: "index-0".into() };
+        let quorum = LostQuorum {
+            group_id: RaftGroupId(1),
+            voter_count: 3,
+            surviving_voters: vec![source.clone()],
+            source,
+            last_entry: (5, 100),
+            commit_index: 90,
+        };
+        assert!(!is_archive_ahead(6, 90, &quorum), "the survivor has committed last_index=90");
+        assert!(is_archive_ahead(6, 101, &quorum), "the survivor lacks last_index=101");
+        assert!(
+            !is_archive_ahead(6, 95, &quorum),
+            "known issue: the archive replaces a survivor that has all of it"
+        );
     }
 }

@@ -22,6 +22,13 @@ struct Step {
     source: Option<ShardSource>,
 }
 
+/// The highest index at which an archive that was written in `writer_term` is certainly a prefix of a
+/// survivor's log. A later leader can have replaced the entries after `commit_index`.
+fn compute_max_shared_index(writer_term: u64, last_entry: (u64, u64), commit_index: u64) -> u64 {
+    let (last_term, last_index) = last_entry;
+    if writer_term <= last_term { last_index } else { commit_index }
+}
+
 pub struct Replay<'a> {
     client: &'a Client,
     listing: &'a Listing,
@@ -104,7 +111,8 @@ impl<'a> Replay<'a> {
             let index = match source {
                 None => self.end.index,
                 Some(ShardSource::Survivor { term, index, commit_index })
-                    if self.end.index <= if self.term <= term { index } else { commit_index } =>
+                    if self.end.index
+                        <= compute_max_shared_index(self.term, (term, index), commit_index) =>
                 {
                     self.end.index
                 }
@@ -174,5 +182,16 @@ impl<'a> Replay<'a> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn archive_of_a_later_leader_is_linked_up_to_the_commit_index_of_the_survivor() {
+        let indexes = [4, 5, 6].map(|term| compute_max_shared_index(term, (5, 100), 90));
+        assert_eq!(indexes, [100, 100, 90]);
     }
 }
