@@ -17,10 +17,8 @@ file, and for up to 5 s more while any disk that is not marked as down is missin
 has already passed the check for a repeated restore, so its newer incarnation proves a rollback. A finding ends only with a restore or
 a recovery of its own group, and `recover-quorum` then takes the archive.
 
-**Not covered.** If the lost history and the new one have the same term, as when the copies were of stopped nodes, only that term's leader
-can tell their files apart. The rollback is missed if, before enough storage nodes answer, the log passes the archive's end and the
-leader changes (`known/rollback_outgrows_archive --new-leaders`). Sharing that knowledge by polling was rejected: a leader that
-crashes just after its first write would make a current group look rolled back.
+**Later fix.** If the lost history and the new one had the same term, only that term's leader could tell their files apart:
+[the log could outgrow the archive](bug-rollback-outgrows-archive.md).
 
 **Cost.** After such a restart, the archive and reclamation wait while more than `parity` failure domains neither answer nor are lost.
 

@@ -100,7 +100,12 @@ impl FileCipher {
 
     /// Whether a valid frame starts anywhere in `bytes`, which were read at `offset`.
     pub fn contains_frame(&self, offset: u64, bytes: &[u8]) -> bool {
+        self.find_frames(offset, bytes).next().is_some()
+    }
+
+    /// Returns the valid frames in `bytes`, which were read at `offset`.
+    pub fn find_frames(&self, offset: u64, bytes: &[u8]) -> impl Iterator<Item = Frame> {
         memchr::memmem::find_iter(bytes, &MAGIC)
-            .any(|start| self.open_frame(offset + start as u64, &bytes[start..]).is_some())
+            .filter_map(move |start| self.open_frame(offset + start as u64, &bytes[start..]))
     }
 }

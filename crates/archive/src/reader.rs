@@ -140,6 +140,23 @@ impl FileReader {
         result.map(|()| bytes).map_err(|error| error.add_address(&copy.address))
     }
 
+    /// Returns the last valid frame in the last `max_length` bytes of the first copy that has one.
+    pub async fn read_last_frame(&mut self, max_length: usize) -> Result<Option<Frame>> {
+        let mut result = Ok(None);
+        for copy in self.copies.clone() {
+            self.offset = copy.length.saturating_sub(max_length as u64);
+            match self.read_bytes(&copy, max_length).await {
+                Ok(bytes) => {
+                    if let Some(frame) = self.cipher.find_frames(self.offset, &bytes).last() {
+                        return Ok(Some(frame));
+                    }
+                }
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
     /// Reads the whole file.
     pub async fn find_end(mut self) -> Result<FileEnd> {
         let start_index = self.name.file.start_index;

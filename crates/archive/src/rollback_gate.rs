@@ -73,11 +73,17 @@ pub async fn report_rollback(controller: &ControllerClient) {
     join(join_all(calls), sleep(REPORT_INTERVAL)).await;
 }
 
-/// Nodes must still register and read the map, so that the archive can be listed.
+/// Nodes must still register and read the map, so that the archive can be listed. A storage node must
+/// not select another range of IDs, which the writers would take for a restore.
 fn is_client_state(operation: Operation, input: &[u8]) -> bool {
     match operation {
         Operation::Command => {
-            matches!(codec::decode(input), Ok(Command::Catalog(_) | Command::Erasure(_)))
+            matches!(
+                codec::decode(input),
+                Ok(Command::Catalog(_)
+                    | Command::Erasure(_)
+                    | Command::Recover { id_floor: 1.., .. })
+            )
         }
         _ => matches!(codec::decode(input), Ok(Query::Catalog(_) | Query::Erasure(_))),
     }
@@ -199,6 +205,9 @@ impl RollbackGate {
             (group.verdict, group.changed_at) = (Some(verdict), Some(Instant::now()));
             self.update_filter(group_id, &state);
         }
+        if verdict == Verdict::Current {
+            self.consensus.log_times().stop_recording(group_id);
+        }
     }
 
     fn update_filters(&self, state: &State) {
@@ -241,6 +250,7 @@ impl RollbackGate {
         for (group_id, _) in state.groups.extract_if(.., |group_id, _| !held_ids.contains(group_id))
         {
             self.consensus.set_call_filter(group_id, None);
+            self.consensus.log_times().stop_recording(group_id);
         }
         self.update_filters(&state);
         peer_ids.remove(&status.node_id);

@@ -3,6 +3,7 @@
 //! | Key | Value |
 //! |---|---|
 //! | `a`, node ID | a [`Peer`] |
+//! | `h`, group ID, log index | logged times, see [`crate::LogTimes`] |
 //! | `m`, group ID | [`RaftGroupMeta`] |
 //! | `r`, group ID, generation, row key | a state machine row |
 //! | `t`, group ID | empty: a replica of the group was destroyed |
@@ -63,8 +64,15 @@ pub fn encode_tombstone_key(group_id: RaftGroupId) -> Vec<u8> {
     [&b"t"[..], &group_id.0.to_be_bytes()].concat()
 }
 
+pub fn encode_log_time_key(group_id: RaftGroupId, index: u64) -> Vec<u8> {
+    [&b"h"[..], &group_id.0.to_be_bytes(), &index.to_be_bytes()].concat()
+}
+
 pub fn list_destruction_mutations(group_id: RaftGroupId) -> Vec<Mutation> {
     vec![
+        Mutation::DeleteRange(
+            encode_log_time_key(group_id, 0)..encode_log_time_key(group_id, u64::MAX),
+        ),
         Mutation::Delete(encode_meta_key(group_id)),
         Mutation::Put(encode_tombstone_key(group_id), Vec::new()),
         RowPrefix::new(group_id, 0).to_deletion(),

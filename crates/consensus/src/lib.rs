@@ -16,6 +16,7 @@ mod inbox;
 mod keyspace;
 mod links;
 mod log_disk;
+mod log_times;
 mod memory;
 mod messages;
 mod node;
@@ -47,6 +48,7 @@ use std::time::Duration;
 pub use change_log::{ChangeLog, ConfirmedLeader};
 pub use client::{ExecuteError, RaftGroupClient};
 pub use keyspace::{RaftGroupMeta, Reader, RowPrefix};
+pub use log_times::LogTimes;
 pub use node::{
     CallFilter, ConsensusNode, HookStatus, NodeCondition, NodeOptions, NodeResources, PassHook,
     StorePasses,
@@ -57,7 +59,7 @@ use serde::{Deserialize, Serialize};
 pub use snapshot::{compute_next_key, read_page};
 pub use throttle::ReplicaThrottle;
 pub use transaction::Transaction;
-pub use write_set::RowChange;
+pub use write_set::{RowChange, WriteSet};
 
 /// Group IDs are below this bound.
 pub const MAX_RAFT_GROUP_COUNT: usize = 1025;

@@ -3,6 +3,8 @@
 The stopped cluster's index directories are copied, and later put back. The storage nodes then start
 last, while a client deletes other keys. --control starts them first.
 --new-leaders then pauses one index node after another. --no-stop copies paused nodes instead.
+--restart restarts all index nodes once more before the storage nodes start. With --snapshot, the
+lost changes are only in snapshots.
 """
 
 import signal
@@ -35,6 +37,8 @@ def find_violation():
             cluster.start_nodes(*cluster.index_names)
         bodies = create_bodies("later", 20)
         put_objects(client, "photos", bodies)
+        if "--snapshot" in sys.argv:
+            cluster.run_admin("reclaim")
         time.sleep(4)
 
         cluster.stop_nodes(*names)
@@ -51,6 +55,9 @@ def find_violation():
             time.sleep(3)
             cluster.signal_nodes(signal.SIGCONT, name)
             time.sleep(1)
+        if "--restart" in sys.argv:
+            cluster.stop_nodes(*cluster.index_names, signal_number=signal.SIGTERM)
+            cluster.start_nodes(*cluster.index_names)
         if not IS_CONTROL:
             time.sleep(12)
             cluster.start_nodes(*cluster.storage_names)

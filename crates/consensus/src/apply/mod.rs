@@ -21,6 +21,7 @@ use self::queue::{ApplyCache, Job, JobQueue, ReplicaJobs};
 use crate::change_log::ChangeLog;
 use crate::events::{AppliedBatch, AppliedEntries, Event, EventSender};
 use crate::keyspace::{RaftGroupMeta, RowPrefix};
+use crate::log_times::LogTimes;
 use crate::memory::Reservation;
 use crate::proposals::{Call, Response};
 use crate::protocol::MembershipError;
@@ -77,6 +78,7 @@ struct Workers {
     environment: Environment,
     store: Arc<dyn Store>,
     change_log: Arc<ChangeLog>,
+    log_times: Arc<LogTimes>,
     select_state_machine: StateMachineSelector,
     events: EventSender,
     commands_per_entry: metrics::Histogram,
@@ -90,6 +92,7 @@ impl ApplyPool {
         environment: &Environment,
         store: &Arc<dyn Store>,
         change_log: &Arc<ChangeLog>,
+        log_times: &Arc<LogTimes>,
         select_state_machine: StateMachineSelector,
         events: &EventSender,
         max_worker_count: usize,
@@ -98,6 +101,7 @@ impl ApplyPool {
             environment: environment.clone(),
             store: store.clone(),
             change_log: change_log.clone(),
+            log_times: log_times.clone(),
             select_state_machine,
             events: events.clone(),
             commands_per_entry: metrics::get_batch_histogram("commands_per_raft_entry"),
@@ -119,6 +123,11 @@ impl ApplyPool {
             job: Job::Apply(entry, calls),
             priority,
         });
+    }
+
+    /// A write set lacks the logged times of its earlier entries, which [`LogTimes`] needs.
+    pub fn accepts_write_sets(&self, group_id: RaftGroupId) -> bool {
+        !self.workers.log_times.is_recording(group_id)
     }
 
     /// `memory` is held until `write_set` is stored.
@@ -260,14 +269,23 @@ impl Workers {
         let first_index = meta.applied.index + 1;
         let reader = Reader::new(&*self.store, group_id, meta.generation);
         let mut transaction = Transaction::with_cache(reader, rows);
+        let mut times_ms = Vec::with_capacity(entries.len());
         for (entry, calls) in entries {
             let responses = self.apply_entry(group_id, &mut meta, &mut transaction, &entry)?;
+            times_ms.push(meta.elapsed_ms);
             let responses = calls.into_iter().zip(responses);
             output
                 .applied
                 .responses
                 .extend(responses.map(|(call, output)| Response { call, output }));
         }
+        self.log_times.add_mutations(
+            &mut output.mutations,
+            &*self.store,
+            group_id,
+            first_index,
+            times_ms,
+        )?;
         let rows = transaction.take_cache();
         let write_set = WriteSet {
             first_index,

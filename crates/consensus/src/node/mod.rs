@@ -33,6 +33,7 @@ use crate::events::{Event, EventSender, RaftGroupEvent};
 use crate::inbox::CallInbox;
 use crate::keyspace::{RaftGroupMeta, load_address_book};
 use crate::log_disk::LogDisk;
+use crate::log_times::LogTimes;
 use crate::memory::{MemoryPool, ReplicaQuota};
 use crate::peers::Peers;
 use crate::proposals::Call;
@@ -78,6 +79,8 @@ pub struct NodeOptions {
     pub max_unsent_bytes: usize,
     /// The capacity of the [`ChangeLog`].
     pub max_change_log_bytes: usize,
+    /// Whether the replicas that exist at the start record [`LogTimes`], until the caller stops that.
+    pub records_log_times: bool,
 }
 
 impl NodeOptions {
@@ -98,6 +101,7 @@ impl Default for NodeOptions {
             pool_bytes: 64 << 20,
             max_unsent_bytes: 64 << 20,
             max_change_log_bytes: 32 << 20,
+            records_log_times: false,
         }
     }
 }
@@ -126,6 +130,7 @@ pub struct ConsensusNode {
     is_leaving: AtomicBool,
     exports: Arc<ExportService>,
     change_log: Arc<ChangeLog>,
+    log_times: Arc<LogTimes>,
     events: EventSender,
     inbox: Arc<CallInbox>,
     /// Indexed by Raft group ID.
@@ -165,6 +170,8 @@ impl ConsensusNode {
         let (sender, receiver) = mpsc::unbounded_channel();
         let events = EventSender(sender);
         let change_log = Arc::new(ChangeLog::new(options.max_change_log_bytes));
+        let recorded_ids = metas.keys().copied().filter(|_| options.records_log_times);
+        let log_times = Arc::new(LogTimes::new(recorded_ids));
         let context = Context {
             environment: environment.clone(),
             node_id,
@@ -185,6 +192,7 @@ impl ConsensusNode {
                 &environment,
                 &store,
                 &change_log,
+                &log_times,
                 select_state_machine,
                 &events,
                 options.apply_worker_count,
@@ -237,6 +245,7 @@ impl ConsensusNode {
             is_leaving: AtomicBool::new(false),
             exports,
             change_log,
+            log_times,
             events,
             inbox,
             queue_quotas,
@@ -441,6 +450,10 @@ impl ConsensusNode {
 
     pub fn change_log(&self) -> &ChangeLog {
         &self.change_log
+    }
+
+    pub fn log_times(&self) -> &LogTimes {
+        &self.log_times
     }
 
     /// Refuses the commands and queries of the group that `filter` selects, or with `None` no longer.

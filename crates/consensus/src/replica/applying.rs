@@ -130,6 +130,7 @@ impl Replica {
             self.submit_entries(context, write_set.first_index.saturating_sub(1));
             if self.submitted_index + 1 == write_set.first_index
                 && last_index <= self.scanned_index
+                && context.apply_pool.accepts_write_sets(self.group_id)
                 && let Some(memory) = self.write_sets.quota.try_reserve(write_set.count_bytes())
             {
                 self.submitted_index = last_index;

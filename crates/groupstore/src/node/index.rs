@@ -146,6 +146,7 @@ impl Options {
             pool_bytes: budget.pool_bytes,
             max_unsent_bytes: budget.pool_bytes,
             max_change_log_bytes: budget.pool_bytes / 2,
+            records_log_times: true,
             max_absence: *self.replace_delay * 2,
             ..Default::default()
         };

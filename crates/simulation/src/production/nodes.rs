@@ -128,6 +128,7 @@ impl Node {
             disk_timeout: DISK_TIMEOUT,
             pool_bytes: self.parameters.pool_bytes,
             max_change_log_bytes: self.parameters.pool_bytes / 2,
+            records_log_times: true,
             max_unsent_bytes: self.parameters.max_unsent_bytes,
             ..NodeOptions::default()
         };

@@ -39,6 +39,7 @@ pub const SHORT_LOG: NodeOptions = NodeOptions {
     pool_bytes: 64 << 20,
     max_unsent_bytes: 64 << 20,
     max_change_log_bytes: 1 << 20,
+    records_log_times: false,
 };
 pub const LONG_LOG: NodeOptions = NodeOptions { retained_log_file_count: 10_000, ..SHORT_LOG };
 const STEP_DURATION: Duration = Duration::from_millis(2);

@@ -13,7 +13,7 @@ use groupstore_blob::{BlobClient, ClusterKeys};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::MemoryStore;
-use groupstore_consensus::{ConsensusNode, NodeResources, StorePasses};
+use groupstore_consensus::{ConsensusNode, NodeOptions, NodeResources, StorePasses};
 use groupstore_controller::catalog::Credential;
 use groupstore_controller::{
     ClusterMap, ClusterSettings, ControllerClient, ControllerService, MapChange, NodeDescriptor,
@@ -129,7 +129,8 @@ async fn run_index_node(
         store: store.clone(),
         select_state_machine,
     };
-    let (consensus, _) = ConsensusNode::start(resources, Default::default()).await?;
+    let options = NodeOptions { records_log_times: true, ..NodeOptions::default() };
+    let (consensus, _) = ConsensusNode::start(resources, options).await?;
     let mut router = Router::default();
     consensus.add_handlers(&mut router);
     let archiver =
