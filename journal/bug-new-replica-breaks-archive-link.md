@@ -1,12 +1,23 @@
-# Soon after `recover-quorum`, a restore can still lose all new writes (open)
+# Soon after `recover-quorum`, a restore could still lose all new writes
 
 **Found by** a tester, a model, in the fix that archives a recovery's changes before its snapshot is complete.
 
-**How it shows.** After the documented procedure, which adds empty index nodes, a restore 18 s later lost every new PUT of 5 to 9 of 16 shards, on disks
+**Symptom.** After the documented procedure, which adds empty index nodes, a restore 18 s later lost every new PUT of 5 to 9 of 16 shards, on disks
 of 5 MB/s (3 of 3 runs). It said that the archive was incomplete. Without the empty nodes, 2 of 4 runs lost 15 to 17 s, and it called the archive complete.
 
-**Likely cause,** from the code. The survivor first archives its last minute of changes again. Leadership then moves to a new replica, which lacks the rest.
+**Causes.**
 
-**Not attempted.** The survivor could start at the archive's end, and keep its leadership until the archive has caught up.
+1. The survivor first archived its last minute of changes again. The new changes waited behind those, and a restore cannot see a lag.
+2. Leadership moved to a new replica, which has no change from before its Raft snapshot in memory. It left a gap, which only its own snapshot closed.
 
-**Test,** expected to fail: `tests/cases/recovery/new_replica_breaks_archive_link.py`.
+**Fix.** A new lineage starts after the changes that the listed files already have. A leader that lacks a change reads it from the memory of any other
+index node, also without a recovery. A node answers only if it has applied an entry since the group's latest recovery, which can have discarded committed entries.
+Finding that end by reading whole files was tried: on slow disks, the archive's writes timed out behind those reads, so only one copy's last frame is read.
+Keeping the leadership on the survivor was rejected: it covers only the transfers for balance, and not those after a failure or for a slow leader.
+
+**Not covered.** On an overloaded machine, the archive's writes to disks of 5 MB/s timed out for 18 s, in 3 of 3 runs without the empty nodes. `status` showed that lag,
+but the restore called the archive complete. Those runs still read whole files, and were not repeated. Changes that no running node has in memory still need the snapshot. A restore says so.
+
+**Cost.** Two requests between index nodes. A leader waits up to 1 s for a node that hangs, after a recovery and before it leaves a gap.
+
+**Test.** The case `recovery/new_replica_breaks_archive_link`. It is still marked as expected to fail, because too few runs have confirmed the fix.

@@ -14,8 +14,8 @@
 //!    Full disks can cost it one of several copies before that.
 //! 4. Storage nodes free a shard's bytes only after an [`ArchiveBarrier`] has confirmed that shard.
 //! 5. An archive that is ahead of its group's log is never replaced within its lineage.
-//! 6. After a recovery, the change files start with the oldest change that the leader has, so that a
-//!    restore can link them to an earlier lineage until their own snapshot is committed.
+//! 6. After a recovery, the change files start with the oldest unarchived change that any replica has,
+//!    so that a restore can link them to an earlier lineage until their own snapshot is committed.
 //!
 //! A new snapshot is the only maintenance: it bounds the change files, repairs, drains, erases and
 //! changes the key. `journal/index-archive.md` has the alternatives.
@@ -27,6 +27,7 @@ mod frame;
 mod journal;
 mod leader_changes;
 mod mirror;
+mod peer_changes;
 mod placement;
 mod protocol;
 mod reader;

@@ -24,6 +24,7 @@ use crate::file::{FileNumber, Lineage};
 use crate::floor::{Confirmation, LogPosition};
 use crate::leader_changes::LeaderChanges;
 use crate::mirror::{Copier, CopierHandle, Mirror, add_mirror_handlers, compare_mirrors};
+use crate::peer_changes::add_change_handlers;
 use crate::protocol::{ArchiveGoal, GoalStatus, WaitForGoal, wait_for_group};
 use crate::rollback_gate::RollbackGate;
 use crate::writer::{Writer, WriterHandle};
@@ -121,6 +122,7 @@ impl Archiver {
     ) -> io::Result<Arc<Self>> {
         let rollback_gate =
             RollbackGate::start(controller.clone(), consensus.clone(), &*store, router)?;
+        add_change_handlers(router, &consensus);
         let snapshot_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_SNAPSHOTS));
         let mirror = mirror.map(Arc::new);
         add_mirror_handlers(router, mirror.clone(), controller.rpc_client().environment());

@@ -6,6 +6,7 @@
 mod audit;
 mod copies;
 mod handle;
+mod link;
 mod rollback;
 mod shortage;
 
@@ -26,6 +27,7 @@ use self::handle::Progress;
 pub use self::handle::{ArchivedFiles, WriterHandle};
 use crate::file::{ArchiveFile, FileKind, FileNumber, Lineage};
 use crate::frame::{Frame, Position, compute_current_key_id};
+use crate::peer_changes::{LeaderTerm, fetch_changes};
 use crate::placement::{OpenFile, Placement, WRITE_TIMEOUT};
 use crate::protocol::{ArchiveGoal, FailureCause, wait_for_controller};
 use crate::rollback_gate::Verdict;
@@ -231,9 +233,9 @@ impl Writer {
             .any(|file| file.lineage == lineage && file.kind == FileKind::Snapshot);
         self.discarded_files = None;
         let archived_index = chain.as_ref().map_or(applied_index, |chain| chain.last_index);
-        let start_index = match lineage.recovery_id {
-            Some(_) => self.resources.consensus.change_log().get_start_index(self.group_id),
-            None => applied_index,
+        let start_index = match chain {
+            None if lineage.recovery_id.is_some() => self.find_link_index(map, &listing).await,
+            _ => applied_index,
         };
         self.start_chain(chain.unwrap_or(Chain { is_disposable, ..Chain::new(start_index) }));
         self.flush_at = Instant::now();
@@ -384,8 +386,14 @@ impl Writer {
         }
         while self.chain.last_index < applied_index {
             let indexes = self.chain.last_index + 1..=applied_index;
-            let Some(changes) = change_log.merge_changes(self.group_id, indexes, MAX_FRAME_BYTES)
-            else {
+            let mut changes =
+                change_log.merge_changes(self.group_id, indexes.clone(), MAX_FRAME_BYTES);
+            if changes.is_none() {
+                let client = resources.controller.rpc_client();
+                let leader = LeaderTerm { group_id: self.group_id, term: self.term };
+                changes = fetch_changes(client, map, leader, indexes, MAX_FRAME_BYTES).await;
+            }
+            let Some(changes) = changes else {
                 self.skip_changes();
                 return Ok(());
             };
