@@ -12,3 +12,7 @@
 
 **Test.** `protected_inline_chunk_leaves_no_row_after_its_encryption_and_deletion` in `crates/index/tests/shard/cleanup.rs`. The tester's script
 depends on the gateway being short of memory, which it was not in every environment.
+
+**Retest.** Another model ran nine sequences on the released fixtures of formats 1 and 2, with 150 paused downloads or with copies on a busy gateway.
+They mixed `encrypt-objects`, `--rekey`, versioning, self-copies, overwrites and deletions. No erasure left the name in a node's files, and
+`fsck --strict --read-data` passed. Downloads were cut only by an erasure or a reclamation after their object's deletion, as documented.

@@ -21,3 +21,6 @@ Another showed the same for the list, which an empty `ID.missing` now replaces u
 before the exit costs one scan of the index.
 
 **Test.** `tests/operations/test_missing_group_file.py`, after SIGTERM and after SIGKILL, and `tests/cases/storage/missing_group_is_forgotten.py`.
+
+**Retest.** Another model killed or stopped the node six times while its marker existed, stopped all index nodes meanwhile, returned the file whole or
+shortened, and added stray markers. No chunk stayed degraded. Removing the list with the file showed the limit above.
