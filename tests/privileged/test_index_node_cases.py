@@ -15,7 +15,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("consensus/removed_node_is_still_a_voter", 39),
     Case("cluster/undelete_after_fast_clock", 30),
     Case("cluster/undelete_after_fast_clock", 30, flags="--one-node"),
-    Case("known/undelete_reverts_future_version", 30, TIMING_BUG, "--one-node"),
+    Case("known/undelete_reverts_future_version", 30, flags="--one-node"),
     Case("cluster/undelete_retry_on_slow_gateway", 10),
     Case("cluster/sequencer_falls_after_recreation", 35),
     Case("cluster/sequencer_falls_after_recreation", 35, flags="--one-node"),

@@ -220,6 +220,8 @@ pub enum Query {
     Erasure(crate::erasure::Query),
     /// Returns what the inner query documents.
     Reconciliation(crate::reconciliation::Query),
+    /// Like [`Self::ListRestorable`], but a key with a change that is dated after `now_unix_ms` is uncertain.
+    ListRestorableWithClock { scan: PrefixScan, at_unix_ms: u64, now_unix_ms: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

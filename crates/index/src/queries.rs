@@ -172,16 +172,18 @@ impl ShardQuery for GetUsage {
 }
 
 /// The objects that were current at `at_unix_ms`, and differ from what is current now.
-#[derive(Clone)]
 pub struct ListRestorable {
     pub scan: PrefixScan,
     pub at_unix_ms: u64,
+    /// The sender's clock. With one index node, no other can show that its clock was fast.
+    pub now_unix_ms: u64,
 }
 
 impl ShardQuery for ListRestorable {
     type Response = ScanPage<RestorableVersion>;
 
     fn into_query(self) -> Query {
-        Query::ListRestorable { scan: self.scan, at_unix_ms: self.at_unix_ms }
+        let Self { scan, at_unix_ms, now_unix_ms } = self;
+        Query::ListRestorableWithClock { scan, at_unix_ms, now_unix_ms }
     }
 }

@@ -80,7 +80,10 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         Query::ListExpired(query) => codec::encode(&list_expired(reader, query)?),
         Query::GetUsage => codec::encode(&list_usage(reader)?),
         Query::ListRestorable { scan, at_unix_ms } => {
-            codec::encode(&list_restorable(reader, scan, at_unix_ms)?)
+            codec::encode(&list_restorable(reader, scan, at_unix_ms, u64::MAX)?)
+        }
+        Query::ListRestorableWithClock { scan, at_unix_ms, now_unix_ms } => {
+            codec::encode(&list_restorable(reader, scan, at_unix_ms, now_unix_ms)?)
         }
     })
 }

@@ -59,26 +59,51 @@ pub(crate) fn scan_prefix<T>(
     Ok(page)
 }
 
-/// The versions of one key that are dated after an undelete's time.
+/// The changes of one key that are dated after an undelete's time.
 #[derive(Default)]
-struct SkippedVersions {
+struct SkippedChanges {
     key: String,
     min_unix_ms: u64,
-    /// One is dated well after a later version, so it may have been written before the undelete's time.
-    has_wrong_time: bool,
+    max_unix_ms: u64,
+    /// A version is dated well after a later one.
+    is_misordered: bool,
 }
 
-impl SkippedVersions {
-    /// Leaders' clocks may differ by this much without being corrected.
+impl SkippedChanges {
+    /// Clocks may differ by this much without being corrected.
     const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
 
-    /// Takes each key's versions from the newest to the oldest.
-    fn add_version(&mut self, key: &str, unix_ms: u64) {
+    fn is_well_after(unix_ms: u64, reference_unix_ms: u64) -> bool {
+        unix_ms.saturating_sub(reference_unix_ms) > Self::MAX_CLOCK_DIFFERENCE_MS
+    }
+
+    fn select_key(&mut self, key: &str) {
         if self.key != key {
-            *self = Self { key: key.into(), min_unix_ms: unix_ms, has_wrong_time: false };
+            *self = Self { key: key.into(), min_unix_ms: u64::MAX, ..Self::default() };
         }
-        self.has_wrong_time |= unix_ms > self.min_unix_ms + Self::MAX_CLOCK_DIFFERENCE_MS;
+    }
+
+    /// Takes the noncurrent versions from the newest to the oldest.
+    fn add_version(&mut self, unix_ms: u64) {
+        self.is_misordered |= Self::is_well_after(unix_ms, self.min_unix_ms);
         self.min_unix_ms = self.min_unix_ms.min(unix_ms);
+        self.max_unix_ms = self.max_unix_ms.max(unix_ms);
+    }
+
+    /// Whether a change after `row` is dated well after a later one or after `now_unix_ms`, so that it
+    /// may have been made before the undelete's time.
+    fn has_wrong_time(
+        &self,
+        row: &ObjectRow,
+        current: Option<&ObjectRow>,
+        now_unix_ms: u64,
+    ) -> bool {
+        // The history also has the successors that were removed, or are on an earlier page.
+        let max_unix_ms = self.max_unix_ms.max(row.history.find_max_start_unix_ms().unwrap_or(0));
+        let current_unix_ms = current.map(|current| current.modified_unix_ms);
+        self.is_misordered
+            || current_unix_ms.is_some_and(|unix_ms| Self::is_well_after(self.max_unix_ms, unix_ms))
+            || Self::is_well_after(max_unix_ms.max(current_unix_ms.unwrap_or(0)), now_unix_ms)
     }
 }
 
@@ -87,14 +112,16 @@ pub(crate) fn list_restorable(
     reader: &Reader,
     PrefixScan { bucket_id, prefix, cursor }: PrefixScan,
     at_unix_ms: u64,
+    now_unix_ms: u64,
 ) -> io::Result<ScanPage<RestorableVersion>> {
     let range = Table::Versions.encode_range(bucket_id, &prefix);
-    let mut skipped = SkippedVersions::default();
+    let mut skipped = SkippedChanges::default();
     scan_prefix(reader, range, cursor, |row_key, value, found| {
         let row: VersionRow = codec::decode(value)?;
         let key = Table::Versions.decode_key(row_key)?;
+        skipped.select_key(&key);
         if row.get_modified_unix_ms() > at_unix_ms {
-            skipped.add_version(&key, row.get_modified_unix_ms());
+            skipped.add_version(row.get_modified_unix_ms());
             return Ok(ScanStep::Next);
         }
         let object = ObjectKey { bucket_id, key: key.into() };
@@ -108,7 +135,7 @@ pub(crate) fn list_restorable(
             })
         {
             let is_certain = was_noncurrent.is_some()
-                && !(skipped.has_wrong_time && skipped.key == object.key)
+                && !skipped.has_wrong_time(&row, current.as_ref(), now_unix_ms)
                 && !may_have_lost_successor(reader, &object, &row, current.as_ref())?;
             let version = KeyVersion { key: object.key, version_id: row.get_version().id };
             found.push(RestorableVersion { version, is_certain });

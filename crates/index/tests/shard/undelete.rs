@@ -14,7 +14,9 @@ use crate::{BUCKET_ID, Shard};
 impl Shard {
     fn scan_candidates(&self, at_unix_ms: u64) -> Vec<RestorableVersion> {
         let scan = PrefixScan { bucket_id: BUCKET_ID, prefix: String::new(), cursor: Vec::new() };
-        let page: ScanPage<_> = self.run_query(Query::ListRestorable { scan, at_unix_ms });
+        let now_unix_ms = self.unix_time_ms;
+        let query = Query::ListRestorableWithClock { scan, at_unix_ms, now_unix_ms };
+        let page: ScanPage<_> = self.run_query(query);
         assert_eq!(page.next_cursor, None);
         page.items
     }
@@ -132,6 +134,33 @@ fn version_of_format_3_is_uncertain_after_its_successor_was_deleted_by_id() {
     shard.mutate_at(20, create_chunk_put(2));
     shard.mutate_at(30, Mutation::DeleteVersion(marker_id));
     assert_eq!(shard.list_certainties(15), [false]);
+}
+
+#[test]
+fn version_is_uncertain_if_a_fast_clock_may_have_dated_its_successor() {
+    const FAST_UNIX_MS: u64 = 3_600_000;
+    let create_shard = |successor| {
+        let mut shard = Shard::create_versioned();
+        shard.switch_to_format_4();
+        shard.mutate_at(1, create_chunk_put(1));
+        let successor_id = shard.mutate_at(FAST_UNIX_MS, successor);
+        (shard, successor_id)
+    };
+    for successor in [create_chunk_put(2), Mutation::Delete] {
+        let (mut shard, _) = create_shard(successor.clone());
+        for (now_unix_ms, is_certain) in [(20, false), (FAST_UNIX_MS - 2000, true)] {
+            shard.unix_time_ms = now_unix_ms;
+            assert_eq!(shard.list_certainties(10), [is_certain], "now_unix_ms={now_unix_ms}");
+        }
+        shard.mutate_at(20, create_chunk_put(3));
+        shard.unix_time_ms = 2 * FAST_UNIX_MS;
+        assert_eq!(shard.list_certainties(10), [false], "the current version is dated earlier");
+
+        let (mut shard, successor_id) = create_shard(successor);
+        shard.mutate_at(20, create_chunk_put(3));
+        shard.mutate_at(30, Mutation::DeleteVersion(successor_id));
+        assert_eq!(shard.list_certainties(10), [false], "the successor was removed");
+    }
 }
 
 /// A known issue: format 3 stored the same rows as if the marker had never existed.

@@ -216,9 +216,10 @@ impl ObjectStore {
         let mut next_cursor = Some(Vec::new());
         while let Some(cursor) = next_cursor {
             let scan = PrefixScan { bucket_id, prefix: prefix.clone(), cursor };
-            let query = &ListRestorable { scan, at_unix_ms };
             let page = retry_refusals(|| async {
-                Ok(self.index().query(shard_id, query.clone(), create_deadline()).await?)
+                let now_unix_ms = self.environment().system.get_unix_time_ms();
+                let query = ListRestorable { scan: scan.clone(), at_unix_ms, now_unix_ms };
+                Ok(self.index().query(shard_id, query, create_deadline()).await?)
             })
             .await?;
             // The page may show the writes that followed the response to a concurrent attempt.
