@@ -1,12 +1,17 @@
-# A duplicate slow copy of the C++ SDK gets a cut 200 instead of 409 (open)
+# A duplicate slow copy of the C++ SDK gets a cut 200 instead of 409
 
 **Found by** a tester, a model.
 
 **How it shows.** The SDK retries a slow copy after another client has overwritten its destination. In a bucket without enabled versioning, or after the
 source has changed, the response starts with 200 and is cut. Nothing is applied twice.
 
-**Cause.** Only the reservation of a version ID looks for the duplicate before the early head is sent.
+**Cause.** The lookup before the early head compared only version IDs. The commit also compares the ETag, the attributes and the conditions, and repeats a recorded error.
 
-**Not attempted.** The same lookup can precede every early head.
+**Fix.** The lookup makes all of those comparisons. If one fails, the copy stops, and the shard chooses the error.
 
-**Test,** expected to fail: `tests/cases/known/slow_duplicate_copy_is_cut.py`.
+**Limit.** The ETag of a multipart or SSE-C source does not tell the copy's, so such a source counts as changed if its size differs or it is newer than the recorded copy. One that was
+rewritten with the same bytes thus gives 409. One that was replaced during the first attempt, by bytes of the same size, still gives a cut response, as does any change after the head.
+
+**Cost.** One query for a slow duplicate in a bucket without versioning.
+
+**Test.** `tests/cases/known/slow_duplicate_copy_is_cut.py`.

@@ -34,6 +34,7 @@ mod versions;
 
 use std::io;
 
+pub use apply::check_conditions;
 pub use client::IndexClient;
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
 use groupstore_types::{ShardId, codec};

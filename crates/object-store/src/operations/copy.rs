@@ -12,9 +12,11 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use futures::{Stream, TryStreamExt, stream};
+use groupstore_index::check_conditions;
 use groupstore_index::protocol::{Command, Condition, Mutation, Receipt, Rejection};
 use groupstore_index::rows::{
-    CannedAcl, ChecksumAlgorithm, ObjectRow, ObjectSummary, ObjectValue, RequestIdentity, Tags,
+    Attributes, CannedAcl, ChecksumAlgorithm, ETag, ObjectRow, ObjectSummary, ObjectValue,
+    RequestIdentity, Tags,
 };
 use groupstore_types::{ObjectKey, StreamReader, VersionId};
 use serde::Serialize;
@@ -71,6 +73,15 @@ struct CopyPlan {
     row: ObjectRow,
     range: Range<u64>,
     checksum_algorithm: Option<ChecksumAlgorithm>,
+}
+
+/// What is known about the result of a copy before it has read its source.
+struct ExpectedCopy<'a> {
+    size: u64,
+    /// `None` unless the source's ETag is the MD5 of the bytes to copy.
+    etag: Option<ETag>,
+    source_modified_unix_ms: u64,
+    attributes: &'a Attributes,
 }
 
 /// A copy waits behind other reads until the cluster has completed none for one request timeout.
@@ -254,6 +265,15 @@ impl ObjectStore {
         let attributes =
             value.attributes.clone().replace_fields(options.headers, options.tags, options.acl);
         let customer_key = request.source_customer_key.clone();
+        let has_md5 = value.digest.etag.part_count == 0
+            && customer_key.is_none()
+            && size == value.digest.size;
+        let expected = ExpectedCopy {
+            size,
+            etag: has_md5.then(|| request.conceal_digest(value.digest.clone()).etag),
+            source_modified_unix_ms: row.modified_unix_ms,
+            attributes: &attributes,
+        };
         let transfer = async {
             let blocks = self
                 .open_reader(
@@ -266,8 +286,15 @@ impl ObjectStore {
             let source = BodySource::new(reader, Some(size), checksum_algorithm);
             self.store_source(context, &request, source).await
         };
-        let prediction = self.predict_versions(&request, identity, options.part);
-        let ((body, digest), reserved_id) = run_transfer(transfer, forecast, prediction).await?;
+        let prediction = self.predict_versions(&request, identity, options.part, expected);
+        let ((body, digest), reserved_id) = match run_transfer(transfer, forecast, prediction).await
+        {
+            // The shard answers with the recorded error instead if that still holds.
+            Err(error @ GatewayError::Rejected(Rejection::AmbiguousDuplicate)) => {
+                return self.record_failure(context, request, identity, error).await;
+            }
+            result => result?,
+        };
         request.conditions.extend(reserved_id.map(Condition::PreferredVersion));
         let digest = request.conceal_digest(digest);
         let content = match size == 0 && options.part.is_none() {
@@ -287,29 +314,61 @@ impl ObjectStore {
         self.commit_mutation(context, request, identity, mutation).await
     }
 
-    /// Returns the IDs of the recorded attempt, or else reserves one.
+    /// Whether the commit can confirm a duplicate of the copy `recorded` whose ID may be shared. That
+    /// needs the key to have what this attempt would write. Only hashing a multipart or SSE-C source
+    /// would tell whether its bytes have changed, so its modification time stands in for them.
+    async fn can_confirm_duplicate(
+        &self,
+        context: &RequestContext,
+        request: &WriteRequest,
+        expected: &ExpectedCopy<'_>,
+        recorded: &Written<ObjectSummary>,
+    ) -> Result<bool, GatewayError> {
+        let current = match self.get_version(context, &request.object, None).await {
+            Ok(row) => row.into_object(),
+            Err(GatewayError::Rejected(Rejection::NoSuchKey)) => None,
+            Err(error) => return Err(error),
+        };
+        let Some(current) = current else { return Ok(false) };
+        let ObjectValue { digest, attributes, .. } = &current.value;
+        let has_source_bytes = match expected.etag {
+            Some(etag) => digest.etag == etag,
+            None => {
+                digest.etag == recorded.value.digest.etag
+                    && digest.size == expected.size
+                    && expected.source_modified_unix_ms <= recorded.value.modified_unix_ms
+            }
+        };
+        Ok(has_source_bytes
+            && attributes == expected.attributes
+            && recorded.version_id.is_none_or(|id| id == current.get_version().id)
+            && check_conditions(&request.conditions, Some(&current)).is_ok())
+    }
+
+    /// Returns the IDs of the recorded attempt, or else reserves one. Fails with `AmbiguousDuplicate` for
+    /// a duplicate that the commit would refuse, which would be after the head of its response.
     async fn predict_versions(
         &self,
         request: &WriteRequest,
         identity: RequestIdentity,
         part: Option<PartTarget>,
+        expected: ExpectedCopy<'_>,
     ) -> Result<CopyVersions, GatewayError> {
         let (object, context) = (&request.object, &RequestContext::start_now());
-        if let Some(Ok(receipt)) = self.find_outcome(context, object, identity).await? {
-            let Written { version_id, source_version_id, .. } =
-                request.convert_copy_receipt(receipt)?;
-            // The commit would refuse this duplicate too, but after the head of its response.
-            if request.token.may_share_id() && version_id.is_some() {
-                let latest = self.get_version(context, object, None).await;
-                match latest.map(|row| row.get_version().id) {
-                    Ok(latest_id) if Some(latest_id) == version_id => {}
-                    Ok(_) | Err(GatewayError::Rejected(Rejection::NoSuchKey)) => {
-                        Err(Rejection::AmbiguousDuplicate)?
-                    }
-                    Err(error) => return Err(error),
+        match self.find_outcome(context, object, identity).await? {
+            Some(Ok(receipt)) => {
+                let recorded = request.convert_copy_receipt(receipt)?;
+                if request.token.may_share_id()
+                    && part.is_none()
+                    && !self.can_confirm_duplicate(context, request, &expected, &recorded).await?
+                {
+                    return Err(Rejection::AmbiguousDuplicate.into());
                 }
+                let Written { version_id, source_version_id, .. } = recorded;
+                return Ok(CopyVersions { version_id, source_version_id });
             }
-            return Ok(CopyVersions { version_id, source_version_id });
+            Some(Err(_)) => return Err(Rejection::AmbiguousDuplicate.into()),
+            None => {}
         }
         let mut version_id = None;
         if part.is_none() {
