@@ -7,9 +7,8 @@
 **Cause.** Each condition was checked alone.
 
 **Fix.** The conditions of one key must have a common value, or all hold without the key. The check tries a complete set of candidates where there is one: the key's
-defined values, the values of an equality, or the boundaries of the address blocks. For wildcard patterns it finds only a negated one that covers the other,
-so two positive patterns without a common value are still accepted for a key with free text. So are operators of different kinds, such as `IpAddress`
-with `StringLike`, as an independent tester, a model, showed. It never refuses a statement that can match.
+defined values, the values of an equality, or the boundaries of the address blocks. Wildcard patterns and operators of different kinds
+were [fixed separately](bug-contradictory-policy-patterns.md). It never refuses a statement that can match.
 
 **Cost.** A stored policy stays in force, and gets 400 when it is next written.
 

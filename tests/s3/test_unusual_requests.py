@@ -33,13 +33,9 @@ def test_multipart_upload_of_a_key_that_xml_cannot_hold(writer, bucket, key):
     [
         ("aws:SourceIp", {"IpAddress": "10.1.0.0/16", "NotIpAddress": "10.0.0.0/8"}),
         ("s3:prefix", {"Null": "false", "StringEquals": ""}),
-        pytest.param(
-            "aws:SourceIp",
-            {"IpAddress": "10.0.0.0/8", "StringLike": "192.168.*"},
-            marks=pytest.mark.xfail(
-                raises=pytest.fail.Exception, strict=True, reason="known issue"
-            ),
-        ),
+        ("aws:SourceIp", {"IpAddress": "10.0.0.0/8", "StringLike": "192.168.*"}),
+        ("s3:prefix", {"StringLike": "photos/*", "StringLikeIfExists": "videos/*"}),
+        ("aws:Referer", {"StringEqualsIgnoreCase": "photos", "StringLike": "videos*"}),
     ],
 )
 def test_policy_with_contradictory_conditions_is_refused(writer, bucket, key, values):

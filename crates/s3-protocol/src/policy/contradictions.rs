@@ -4,19 +4,27 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
+
 use super::conditions::{Condition, Test};
 use super::document::create_error;
 use super::keys::Key;
 use super::matches_pattern;
+use super::text_search::TextSearch;
 use crate::S3Result;
 
-pub(super) fn refuse_contradictions(conditions: &[Condition]) -> S3Result {
+pub(super) fn refuse_contradictions(
+    conditions: &[Condition],
+    remaining_step_count: &mut usize,
+) -> S3Result {
     for (index, Condition { key, key_name, .. }) in conditions.iter().enumerate() {
         if conditions[..index].iter().any(|earlier| earlier.key == *key) {
             continue;
         }
         let conditions = Vec::from_iter(conditions.iter().filter(|other| other.key == *key));
-        if !can_hold_if_absent(*key, &conditions) && !can_hold_if_present(*key, &conditions) {
+        if !can_hold_if_absent(*key, &conditions)
+            && !can_hold_if_present(*key, &conditions, remaining_step_count)
+        {
             return Err(create_error(format_args!(
                 "no value of {key_name} meets all of a statement's conditions; to match any of \
                  them, give each a statement of its own"
@@ -32,7 +40,11 @@ fn can_hold_if_absent(key: Key, conditions: &[&Condition]) -> bool {
             || conditions.iter().all(|condition| condition.test_value(None, None)))
 }
 
-fn can_hold_if_present(key: Key, conditions: &[&Condition]) -> bool {
+fn can_hold_if_present(
+    key: Key,
+    conditions: &[&Condition],
+    remaining_step_count: &mut usize,
+) -> bool {
     let meets_all = |text: &String| {
         // An empty value reads as absent.
         !text.is_empty()
@@ -42,8 +54,41 @@ fn can_hold_if_present(key: Key, conditions: &[&Condition]) -> bool {
     };
     match list_candidates(key, conditions) {
         Some(candidates) => candidates.iter().any(meets_all),
-        None => !conditions.iter().any(|condition| is_excluded(condition, conditions)),
+        None if conditions.iter().any(|condition| is_excluded(condition, conditions)) => false,
+        None if key == Key::SourceAddress => {
+            let mut search = TextSearch::new(conditions, remaining_step_count);
+            list_selected_networks(conditions).any(|network| search.can_match_network(network))
+        }
+        None => TextSearch::new(conditions, remaining_step_count).can_match_text(),
     }
+}
+
+/// Blocks that cover the addresses which meet the `IpAddress` and `NotIpAddress` ones of `conditions`.
+fn list_selected_networks(conditions: &[&Condition]) -> impl Iterator<Item = IpNet> {
+    let mut starts = list_boundary_addresses(conditions);
+    starts.sort_unstable();
+    starts.dedup();
+    let ends = Vec::from_iter(starts.iter().skip(1).copied().map(Some).chain([None]));
+    // A condition reads an IPv4-mapped address as IPv4, so it says nothing about the rest of its range.
+    let is_selected = |start: &IpAddr| {
+        let mut conditions =
+            conditions.iter().filter(|other| matches!(other.test, Test::InNetwork(_)));
+        start.to_canonical() != *start
+            || conditions.all(|condition| condition.test_value(Some(""), Some(*start)))
+    };
+    let ranges = starts.into_iter().zip(ends).filter(move |(start, _)| is_selected(start));
+    ranges.flat_map(|range| -> IpSubnets {
+        match range {
+            (IpAddr::V4(start), Some(IpAddr::V4(end))) => {
+                Ipv4Subnets::new(start, (end.to_bits() - 1).into(), 0).into()
+            }
+            (IpAddr::V4(start), _) => Ipv4Subnets::new(start, u32::MAX.into(), 0).into(),
+            (IpAddr::V6(start), Some(IpAddr::V6(end))) => {
+                Ipv6Subnets::new(start, (end.to_bits() - 1).into(), 0).into()
+            }
+            (IpAddr::V6(start), _) => Ipv6Subnets::new(start, u128::MAX.into(), 0).into(),
+        }
+    })
 }
 
 /// Returns values of which one meets `conditions` if any value does, or `None` if there are too many.

@@ -10,6 +10,8 @@ use super::{Requester, matches_pattern};
 use crate::Operation::{self, *};
 use crate::signing::{PAYLOAD_HEADER, UNSIGNED_PAYLOAD};
 
+pub(super) const UNSIGNED_STREAM_PREFIX: &str = "STREAMING-UNSIGNED-";
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Key {
     SourceAddress,
@@ -177,7 +179,7 @@ impl Key {
     /// Another value that a request with `text` also has.
     pub fn find_synonym(self, text: &str) -> Option<&'static str> {
         let is_unsigned_stream =
-            self == Self::PayloadDigest && text.starts_with("STREAMING-UNSIGNED-");
+            self == Self::PayloadDigest && text.starts_with(UNSIGNED_STREAM_PREFIX);
         is_unsigned_stream.then_some(UNSIGNED_PAYLOAD)
     }
 

@@ -8,6 +8,7 @@ mod contradictions;
 mod document;
 mod keys;
 mod options;
+mod text_search;
 mod validation;
 
 use std::net::{IpAddr, Ipv4Addr};

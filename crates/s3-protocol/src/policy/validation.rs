@@ -4,6 +4,7 @@
 use super::conditions::Condition;
 use super::contradictions::refuse_contradictions;
 use super::document::{INERT_ACTIONS, create_error, list_actions};
+use super::text_search::MAX_SEARCH_STEP_COUNT;
 use super::{Identity, Policy, Principal, Statement, matches_pattern};
 use crate::{OWNER_ID, S3Result};
 
@@ -54,14 +55,14 @@ impl Statement {
         Ok(())
     }
 
-    fn check_conditions(&self) -> S3Result {
+    fn check_conditions(&self, remaining_step_count: &mut usize) -> S3Result {
         if let Some(operator) = &self.empty_operator {
             return Err(create_error(format_args!(
                 "the operator {operator:?} has no condition key"
             )));
         }
         self.conditions.iter().try_for_each(Condition::check_values)?;
-        refuse_contradictions(&self.conditions)
+        refuse_contradictions(&self.conditions, remaining_step_count)
     }
 
     fn check_actions(&self, bucket: &str) -> S3Result {
@@ -94,9 +95,10 @@ impl Statement {
 impl Policy {
     /// `identities` are all access keys of the cluster.
     pub fn check_statements(&self, bucket: &str, identities: &[Identity]) -> S3Result {
+        let mut remaining_step_count = MAX_SEARCH_STEP_COUNT;
         self.statements.iter().try_for_each(|statement| {
             statement.check_principals(identities)?;
-            statement.check_conditions()?;
+            statement.check_conditions(&mut remaining_step_count)?;
             statement.check_actions(bucket)
         })
     }
