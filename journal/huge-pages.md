@@ -20,7 +20,7 @@ That test's load (4 KiB PUTs with read-back for 3 s, no warm-up, 32 cores), in t
 | On; second series, on a busier host | 3 | 996-1,064 | 1,384-1,622 | 563-597 |
 | **Off in storage and index nodes**; second series | 3 | 16,499-22,633 | 106-272 | 224-229 |
 
-**Decision.** Storage and index nodes turn them off at start-up, and the test is unchanged. Gateways keep them:
+**Decision.** Storage and index nodes turn them off at start-up, and the test is unchanged. Gateways keep them, [unless their budget is small](bug-huge-pages-exceed-gateway-budget.md):
 their thread count is fixed, and turning them off there was not measured with photos. The index pays 2-7% more CPU
 (`index-memory.md`).
 

@@ -8,6 +8,7 @@ import statistics
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from paced_clients import open_stream
@@ -124,6 +125,14 @@ def test_lasting_overload_is_refused_and_not_queued(
 
         list(pool.map(upload_repeatedly, range(client_count)))
     assert statistics.quantiles(durations)[0] < 2
+
+
+def test_gateway_with_a_small_budget_uses_no_huge_pages(tmp_path):
+    """No pool is charged for their unused parts."""
+    arguments = "--gateways=1", "--storage-nodes=3", "--gateway-args=--memory-budget=128MiB"
+    with LocalCluster(tmp_path, *arguments) as cluster:
+        status = Path(f"/proc/{cluster.list_nodes('gateway')[0]['pid']}/status").read_text()
+    assert "THP_enabled:\t0\n" in status
 
 
 async def time_upload(client, head, body, delay_seconds):

@@ -33,8 +33,8 @@ const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(128);
 const MAX_DEFAULT_MEMORY_BUDGET: ByteSize = ByteSize::gib(16);
 /// For code, stacks, metrics and connections to the cluster, if an eighth of the budget is less.
 const MIN_UNASSIGNED_MEMORY: ByteSize = ByteSize::mib(32);
-/// The allocator normally keeps freed memory for a second, which saves page faults. A smaller budget
-/// has no room for that beside a full upload pool (`journal/slow-clients.md`).
+/// The allocator normally keeps freed memory for a second, and uses huge pages, which saves page faults.
+/// A smaller budget has no room for that beside a full upload pool (`journal/slow-clients.md`).
 const MIN_BUDGET_FOR_DELAYED_PURGES: ByteSize = ByteSize::mib(512);
 
 #[derive(clap::Args)]
@@ -130,6 +130,15 @@ fn compute_default_memory_budget() -> anyhow::Result<ByteSize> {
     Ok(budget.clamp(MIN_MEMORY_BUDGET, MAX_DEFAULT_MEMORY_BUDGET))
 }
 
+/// With huge pages, one used byte keeps 2 MiB resident, and the allocator frees no smaller range.
+fn minimize_retained_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    mimalloc::option_set(mimalloc::sys::mi_option_allow_thp, 0);
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
+}
+
 /// A gateway without a lease on the catalog can authenticate no request.
 async fn track_readiness(mut lease_end: watch::Receiver<Instant>) {
     loop {
@@ -156,7 +165,7 @@ impl Options {
             "`ulimit -n` is {descriptor_limit}; a gateway needs at least {MIN_DESCRIPTOR_LIMIT}"
         );
         if memory_budget < MIN_BUDGET_FOR_DELAYED_PURGES {
-            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+            minimize_retained_memory();
         }
         let budget_bytes = memory_budget.as_u64() as usize;
         let connection_bytes = budget_bytes / 4;
