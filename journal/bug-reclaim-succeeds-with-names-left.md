@@ -1,11 +1,14 @@
-# `reclaim` exits with 0 although a change feed keeps deleted names (open)
+# `reclaim` exited with 0 although a change feed kept deleted names
 
 **Found by** a tester, a model, who compared the documents with the promises.
 
-**How it shows.** While a webhook fails, `reclaim` prints "Not erased" for its bucket's feed, and exits with 0.
+**Symptom.** While a webhook failed, `reclaim` printed "Not erased" for its bucket's feed, and exited with 0.
 
-**Cause.** It must not drop undelivered events. It reports them like open uploads and lost disks, for which 0.4.0 also exited with 0.
+**Cause.** It must not drop undelivered events, and reported them only as a warning.
 
-**Not attempted.** Exiting with 1 is simple, but then every `reclaim` beside a watcher or a dead letter fails, and several tests require its success there.
+**Fix.** It finishes the pass and then exits with 1. A feed under load always names some deleted keys, so only the changes up to the
+feeds' heads at the command's start count, and the consumers get 5 s to deliver those.
 
-**Test,** expected to fail: `test_reclaim_fails_if_a_feed_keeps_deleted_names` in `tests/feed/test_erasure_remains.py`.
+**Cost.** `reclaim` fails, 5 s later, while a target lacks an earlier deletion, a late write of a deleted key is being checked, or a watch keeps such a change.
+
+**Test.** `test_reclaim_fails_if_a_feed_keeps_deleted_names` and `test_reclaim_ignores_the_deletions_after_its_start`, in `tests/feed/test_erasure_remains.py`.

@@ -1,6 +1,8 @@
 """The places beside the object rows that hold a name, and the feed's effect on other erasures."""
 
+import itertools
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from feed_cluster import FeedCluster
@@ -21,9 +23,9 @@ def subscribe_receiver(receiver, cluster, bucket, status):
     receiver.status = status
 
 
-def run_reclaim(cluster):
+def run_reclaim(cluster, expected_exit_code=0):
     result = cluster.run("admin", "reclaim")
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == expected_exit_code, result.stderr
     return result.stdout
 
 
@@ -114,7 +116,7 @@ def test_reclaim_names_the_feeds_that_keep_deleted_names(tmp_path):
         subscribe_receiver(receiver, cluster, bucket, 503)
         client.put_object(Bucket=bucket, Key=name)
         client.delete_object(Bucket=bucket, Key=name)
-        assert 'change feed of bucket="notified"' in run_reclaim(cluster)
+        assert 'change feed of bucket="notified"' in run_reclaim(cluster, expected_exit_code=1)
         receiver.status = 200
         cluster.wait_until_caught_up(bucket)
         assert "Not erased" not in run_reclaim(cluster)
@@ -123,14 +125,9 @@ def test_reclaim_names_the_feeds_that_keep_deleted_names(tmp_path):
         with start_watch(cluster, cluster.create_bucket("watched")):
             client.put_object(Bucket="watched", Key="photo")
             client.delete_object(Bucket="watched", Key="photo")
-        assert 'change feed of bucket="watched"' in run_reclaim(cluster)
+        assert 'change feed of bucket="watched"' in run_reclaim(cluster, expected_exit_code=1)
 
 
-class ExitCodeError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=ExitCodeError, strict=True, reason="known issue")
 def test_reclaim_fails_if_a_feed_keeps_deleted_names(tmp_path):
     with FeedCluster(tmp_path) as cluster, WebhookReceiver() as receiver:
         client, bucket = cluster.create_client(), cluster.create_bucket("notified")
@@ -139,8 +136,22 @@ def test_reclaim_fails_if_a_feed_keeps_deleted_names(tmp_path):
         client.delete_object(Bucket=bucket, Key="photo")
         result = cluster.run("admin", "reclaim")
         assert "Not erased" in result.stdout
-        if result.returncode != 1:
-            raise ExitCodeError(f"exit_code={result.returncode}")
+        assert result.returncode == 1 and 'bucket="notified"' in result.stderr
+
+
+def test_reclaim_ignores_the_deletions_after_its_start(tmp_path):
+    with FeedCluster(tmp_path) as cluster, WebhookReceiver() as receiver:
+        client, bucket = cluster.create_client(), cluster.create_bucket()
+        subscribe_receiver(receiver, cluster, bucket, 200)
+        with ThreadPoolExecutor() as pool:
+            reclaim = None
+            for number in itertools.count():
+                client.put_object(Bucket=bucket, Key=str(number))
+                client.delete_object(Bucket=bucket, Key=str(number))
+                reclaim = reclaim or pool.submit(run_reclaim, cluster)
+                if reclaim.done():
+                    break
+        assert "Not erased" not in reclaim.result()
 
 
 def test_erasures_that_wait_for_a_webhook_delay_no_other(tmp_path):

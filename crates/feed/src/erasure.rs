@@ -44,6 +44,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// A watcher holds its own cursor, so it gets this long to read the deletions.
 const WATCHER_DELAY: Duration = Duration::from_secs(1);
 
+/// The latest sequence of each feed.
+pub type FeedHeads = BTreeMap<(ShardId, BucketId), Sequence>;
+
 struct ShardErasure<'a> {
     client: &'a Subscriptions,
     shard_id: ShardId,
@@ -166,16 +169,28 @@ impl Subscriptions {
         Ok(try_join_all(checks).await?.contains(&true))
     }
 
+    pub async fn fetch_feed_heads(&self) -> Result<FeedHeads, ExecuteError> {
+        let mut heads = FeedHeads::new();
+        for shard_id in self.index.list_shards() {
+            let feeds = self.index.query(shard_id, ListFeeds, self.compute_deadline()).await?;
+            heads.extend(feeds.iter().map(|feed| ((shard_id, feed.bucket_id), feed.state.head)));
+        }
+        Ok(heads)
+    }
+
     /// Removes the entries that no reader needs. Returns the buckets whose feeds still name a key
-    /// that no longer exists.
-    pub async fn trim_feeds(&self) -> Result<BTreeSet<BucketId>, SubscriptionError> {
+    /// that no longer exists, except for the changes after `heads`.
+    pub async fn trim_feeds(
+        &self,
+        heads: &FeedHeads,
+    ) -> Result<BTreeSet<BucketId>, SubscriptionError> {
         let settings = &self.fetch_settings().await?;
         let prefixes = &PrefixSet::new(vec![String::new()]).expect("one empty prefix is valid");
         let (late_targets, may_block) = (&Mutex::default(), false);
         let trims = self.index.list_shards().map(|shard_id| async move {
             let mut bucket_ids = Vec::new();
             let feeds = self.index.query(shard_id, ListFeeds, self.compute_deadline()).await?;
-            for BucketFeed { bucket_id, state } in feeds {
+            for BucketFeed { bucket_id, .. } in feeds {
                 let feed = ShardErasure {
                     client: self,
                     shard_id,
@@ -187,7 +202,9 @@ impl Subscriptions {
                 };
                 let trim = Action::Trim { retention_ms: u64::MAX };
                 while feed.run_action(trim.clone()).await? == Ok(Receipt::CleanupPending) {}
-                bucket_ids.extend(feed.has_erased_keys(state.head).await?.then_some(bucket_id));
+                if let Some(&head) = heads.get(&(shard_id, bucket_id)) {
+                    bucket_ids.extend(feed.has_erased_keys(head).await?.then_some(bucket_id));
+                }
             }
             Ok::<_, ExecuteError>(bucket_ids)
         });
@@ -273,7 +290,7 @@ impl ShardErasure<'_> {
         client.index.query(shard_id, query, client.compute_deadline()).await
     }
 
-    /// Whether an entry up to `head`, a dead letter or a checkpoint names an erased key.
+    /// Whether a dead letter, a recheck, or an entry or a task up to `head` names an erased key.
     async fn has_erased_keys(&self, head: Sequence) -> Result<bool, ExecuteError> {
         if self.read_erased_entries(&mut Some(Sequence(0)), head).await?.is_some() {
             return Ok(true);
@@ -287,9 +304,14 @@ impl ShardErasure<'_> {
                 return Ok(true);
             }
             let saved = self.fetch_consumer(subscription).await?;
-            if let Some(state) = saved.as_ref().and_then(decode_replication_state)
-                && !self.select_erased_keys(state.list_keys()).await?.is_empty()
-            {
+            let Some(mut state) = saved.as_ref().and_then(decode_replication_state) else {
+                continue;
+            };
+            let later_tasks = state.tasks.extract_if(.., |_, task| {
+                task.pending_since_unix_ms > Some(head.get_unix_time_ms())
+            });
+            later_tasks.for_each(|(key, _)| _ = state.sent_writes.remove(&key));
+            if !self.select_erased_keys(state.list_keys()).await?.is_empty() {
                 return Ok(true);
             }
         }

@@ -8,7 +8,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::{ClusterMap, ControllerClient, DiskState, MapWatch};
-use groupstore_feed::Subscriptions;
+use groupstore_feed::{FeedHeads, Subscriptions};
 use groupstore_maintenance::{
     MaintenanceError, MaintenanceIndex, MaintenanceStatus, PassTracker, StorePassProgress,
     fetch_status, list_unreached_nodes, request_pass, run_store_passes,
@@ -186,10 +186,18 @@ impl PassOptions {
         if self.no_wait {
             return Ok(());
         }
+        let feed_heads = match mode {
+            ScanMode::Headers => Some(pass.create_subscriptions().fetch_feed_heads().await),
+            ScanMode::Payloads => None,
+        };
         let status = pass.wait_for_storage_nodes(tracker).await?;
-        let feed_names = match mode {
-            ScanMode::Headers => pass.trim_feeds().await?,
-            ScanMode::Payloads => BTreeSet::new(),
+        let feed_names = match feed_heads {
+            Some(Ok(heads)) => pass.trim_feeds(&heads).await?,
+            // Later heads cover the same changes.
+            Some(Err(_)) => {
+                pass.trim_feeds(&pass.create_subscriptions().fetch_feed_heads().await?).await?
+            }
+            None => BTreeSet::new(),
         };
         pass.wait_for_index_nodes().await?;
         if mode == ScanMode::Payloads {
@@ -202,12 +210,18 @@ impl PassOptions {
         if mode == ScanMode::Headers {
             pass.find_remains(&status).await?.print_warnings();
         }
-        for name in feed_names {
+        for name in &feed_names {
             println!(
                 "Not erased: deleted names in the change feed of {name}, because a target has \
                  not received them or a watcher may still read them."
             );
         }
+        anyhow::ensure!(
+            feed_names.is_empty(),
+            "the pass is incomplete: deleted names remain in the change feed of {}; repeat it \
+             when the targets have caught up and the watches have expired",
+            Vec::from_iter(feed_names).join(", ")
+        );
         Ok(())
     }
 }
@@ -247,13 +261,22 @@ impl Pass {
         Ok(status)
     }
 
-    /// Describes the buckets whose change feeds keep deleted names. It must precede the index nodes'
-    /// part, whose files keep every row that exists at its start.
-    async fn trim_feeds(&self) -> anyhow::Result<BTreeSet<String>> {
-        let controller = self.controller.clone();
-        let index = self.index.client.clone();
-        let subscriptions = Subscriptions { controller, index, timeout: REQUEST_TIMEOUT };
-        let bucket_ids = subscriptions.trim_feeds().await?;
+    fn create_subscriptions(&self) -> Subscriptions {
+        let (controller, index) = (self.controller.clone(), self.index.client.clone());
+        Subscriptions { controller, index, timeout: REQUEST_TIMEOUT }
+    }
+
+    /// Describes the buckets whose change feeds keep deleted names up to `heads` for
+    /// [`FAILURE_TIMEOUT`]. It must precede the index nodes' part, whose files keep every row that
+    /// exists at its start.
+    async fn trim_feeds(&self, heads: &FeedHeads) -> anyhow::Result<BTreeSet<String>> {
+        let subscriptions = self.create_subscriptions();
+        let deadline = Instant::now() + FAILURE_TIMEOUT;
+        let mut bucket_ids = subscriptions.trim_feeds(heads).await?;
+        while !bucket_ids.is_empty() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+            bucket_ids = subscriptions.trim_feeds(heads).await?;
+        }
         let catalog = Catalog::new(subscriptions.controller);
         let buckets = catalog.list_buckets(&RequestContext::start_now()).await?;
         let describe_bucket = |bucket_id| match buckets.iter().find(|x| x.id == bucket_id) {
