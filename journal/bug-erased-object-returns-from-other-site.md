@@ -1,18 +1,21 @@
 # Erased objects returned from the other site
 
-**Found by** an independent tester of the connectors, a model. No release had it.
+**Found by** an independent tester of the connectors, a model.
 
 **Symptom.** With both links down, the second site overwrote or tagged objects, and the first then erased them. When the links returned,
-both sites served them again.
+both sites served them again. After a first fix, a versioned bucket still kept them as noncurrent versions.
 
 **Cause.** The erasure replaces the pending deletion by a record, which was read only for a key without a row. The other site's older write
-arrived first, and created one.
+arrived first, and created one. The deletion that completes such a write only adds a delete marker.
 
-**Fix.** A row that came from the target is compared with that record too, and then handled as after a deletion.
+**Fix.** A row that came from the target is compared with that record too, and then handled as after a deletion. The answer to a site's HEAD of an absent
+key has the record's timestamp, and that site does not send an older object. The record exists only after `--delivery-timeout`, so in a versioned bucket
+that replicates its deletions, the command that removes a current object stores one too.
 
-**Still open.** In a versioned bucket that write stays as a noncurrent version, until the prefix is erased again. Only the gateway could refuse it,
-with a lookup for each replicated write, which was not tried. The same test file has the expected failure.
+**Limit.** If the key had no current object when it was erased, a write that the other site begins in the state `removing` may stay, like that of any client.
 
-**Cost.** One more index query for each write that a two-way site receives.
+**Cost.** One more index query for each write that a two-way site receives. In such a versioned bucket, a keyed hash and a time for each erased key,
+until the bucket is deleted. The other site counts each object that it does not send as skipped.
 
-**Test.** `test_an_erasure_wins_over_the_earlier_changes_of_the_other_site` in `tests/feed/test_replication_erasure.py`.
+**Test.** `test_an_erasure_wins_over_the_earlier_changes_of_the_other_site` and the two `test_the_other_sites_earlier_change_leaves_no_version` tests,
+in `tests/feed/test_replication_erasure.py`.

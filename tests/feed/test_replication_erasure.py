@@ -186,22 +186,42 @@ def test_keep_deleted_ends_the_sweeps_for_an_erased_key(source, secondary):
         assert list_keys(replication.destination_client, replication.bucket) == ["alice/photo"]
 
 
-class ReturnedVersionError(AssertionError):
-    """The known issue itself, and no failure of a test's set-up."""
-
-
-@pytest.mark.xfail(raises=ReturnedVersionError, strict=True, reason="known issue")
-def test_the_other_sites_earlier_change_leaves_no_version_of_an_erased_key(sites):
-    forward, backward = sites.forward, sites.backward
+def start_versioned_outage(sites):
+    forward = sites.forward
     set_versioning(forward.source_client, forward.bucket, "Enabled")
-    forward.put_object("alice/photo", b"erased")
+    for key in ["alice/tagged", "alice/overwritten", "alice/later"]:
+        forward.put_object(key, b"erased")
     sites.check_convergence()
     sites.forward_proxy.is_partitioned = sites.backward_proxy.is_partitioned = True
-    backward.set_tag("alice/photo", "new")
-    erase_prefix(forward, "alice/")
+    sites.backward.set_tag("alice/tagged", "new")
+    sites.backward.put_object("alice/overwritten", b"edited")
+
+
+def check_versions_after_outage(sites):
+    forward, backward = sites.forward, sites.backward
+    backward.put_object("alice/later", b"later")
     sites.backward_proxy.is_partitioned = False
     backward.wait_until_caught_up()
     sites.forward_proxy.is_partitioned = False
-    assert sites.check_convergence() == {}
-    if forward.source_client.list_object_versions(Bucket=forward.bucket).get("Versions"):
-        raise ReturnedVersionError("the erased bytes are a noncurrent version")
+    assert sites.check_convergence() == {"alice/later": b"later"}
+    versions = forward.source_client.list_object_versions(Bucket=forward.bucket)["Versions"]
+    assert [(x["Key"], x["Size"]) for x in versions] == [("alice/later", len(b"later"))]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_the_other_sites_earlier_change_leaves_no_version_of_an_erased_key(sites, is_deleted):
+    start_versioned_outage(sites)
+    if is_deleted:
+        for key in ["alice/tagged", "alice/overwritten"]:
+            sites.forward.delete_object(key)
+    erase_prefix(sites.forward, "alice/")
+    check_versions_after_outage(sites)
+
+
+def test_the_other_sites_earlier_change_leaves_no_version_while_the_erasure_waits(sites):
+    forward = sites.forward
+    start_versioned_outage(sites)
+    options = ["--delivery-timeout=1h", "--no-wait"]
+    forward.source.read_json("admin", "erase", f"{forward.bucket}/alice/", *options)
+    wait_until(lambda: list_keys(forward.source_client, forward.bucket) == [])
+    check_versions_after_outage(sites)

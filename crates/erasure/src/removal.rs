@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_controller::erasures::{PrefixResult, Removal, RemovalResult};
-use groupstore_feed::{SubscriptionKind, Subscriptions};
+use groupstore_feed::{SubscriptionKind, Subscriptions, compute_removal_digest};
 use groupstore_index::IndexClient;
 use groupstore_index::erasure::{
     ErasureKey, ErasureStep, FindOpenErasures, GetPrefixRows, ListPrefixTasks, ListVersionPages,
@@ -16,7 +16,7 @@ use groupstore_index::erasure::{
 use groupstore_index::protocol::{Command, KeyVersion, ListPage, ListQuery, Receipt};
 use groupstore_index::queries::ShardQuery;
 use groupstore_index::rows::VersionSummary;
-use groupstore_types::{BucketId, ShardId};
+use groupstore_types::{BucketId, ObjectKey, ShardId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -30,10 +30,13 @@ const MAX_PREFIXES_PER_QUERY: usize = 32;
 
 /// Removes the versions and uploads. Returns the result of each prefix.
 pub async fn remove_prefixes(
-    index: &IndexClient,
+    subscriptions: &Subscriptions,
     erasure: ErasureKey,
     Removal { bucket_id, prefixes, .. }: Removal,
 ) -> Result<Vec<PrefixResult>> {
+    let index = &subscriptions.index;
+    let is_replicated = (subscriptions.fetch_settings().await?.list_subscriptions(bucket_id))
+        .any(|x| matches!(&x.kind, SubscriptionKind::Replication(x) if x.replicates_deletions));
     let secret = index.groups().rpc_client().secret();
     let digests = &Vec::from_iter(prefixes.as_slice().iter().map(|prefix| {
         let scope = [&bucket_id.0.to_be_bytes(), prefix.as_bytes()].concat();
@@ -43,7 +46,8 @@ pub async fn remove_prefixes(
     let mut results = vec![PrefixResult::default(); digests.len()];
     let mut shards = stream::iter(index.list_shards())
         .map(|shard_id| {
-            ShardRemoval { index, shard_id, erasure, bucket_id, prefixes, digests }.run()
+            ShardRemoval { index, shard_id, erasure, bucket_id, prefixes, digests, is_replicated }
+                .run()
         })
         .buffer_unordered(MAX_CONCURRENT_SHARDS);
     while let Some(rows) = shards.try_next().await? {
@@ -88,6 +92,8 @@ struct ShardRemoval<'a> {
     prefixes: &'a PrefixSet,
     /// One for each prefix.
     digests: &'a [PrefixDigest],
+    /// Whether the bucket's deletions are replicated.
+    is_replicated: bool,
 }
 
 impl ShardRemoval<'_> {
@@ -117,6 +123,20 @@ impl ShardRemoval<'_> {
         Ok(self.index.run_command(self.shard_id, command, start_deadline()).await??)
     }
 
+    fn create_removal_step(&self, prefixes: Vec<PrefixVersions>) -> ErasureStep {
+        let bucket_id = self.bucket_id;
+        if !self.is_replicated {
+            return ErasureStep::RemoveVersions { bucket_id, prefixes };
+        }
+        let versions = prefixes.iter().flat_map(|prefix| &prefix.versions);
+        let key_digests = versions.map(|KeyVersion { key, .. }| {
+            let object = ObjectKey { bucket_id, key: key.clone() };
+            (key.clone(), compute_removal_digest(self.index, &object))
+        });
+        let key_digests = key_digests.collect();
+        ErasureStep::RemoveReplicatedVersions { bucket_id, prefixes, key_digests }
+    }
+
     /// One query and one command serve many prefixes, because a shard has few versions of each.
     async fn remove_all_versions(&self) -> Result {
         let bucket_id = self.bucket_id;
@@ -142,7 +162,7 @@ impl ShardRemoval<'_> {
                     .extend((!versions.is_empty()).then_some(PrefixVersions { digest, versions }));
             }
             if !prefixes.is_empty() {
-                self.run_step(ErasureStep::RemoveVersions { bucket_id, prefixes }).await?;
+                self.run_step(self.create_removal_step(prefixes)).await?;
             }
         }
         Ok(())

@@ -190,7 +190,7 @@ impl Worker {
         let version_slot = self.version_slots.acquire().await;
         let Some(removal) = fetch_removal().await? else { return Ok(()) };
         let Removal { bucket_id, delivery_timeout, .. } = removal;
-        let prefixes = remove_prefixes(&self.subscriptions.index, key, removal).await?;
+        let prefixes = remove_prefixes(&self.subscriptions, key, removal).await?;
         drop(version_slot);
 
         let wait_deadline = *wait_deadline.get_or_insert_with(|| Instant::now() + delivery_timeout);

@@ -71,6 +71,18 @@ pub fn compute_record_digest(
     derive_digest(index, &codec::encode_after(format!("{kind}:").into_bytes(), &(object, detail)))
 }
 
+/// Its record has the timestamp of the deletion by which an erasure removed the versioned `object`.
+pub fn compute_removal_digest(index: &IndexClient, object: &ObjectKey) -> KeyDigest {
+    compute_record_digest(index, "removal", object, &())
+}
+
+/// Returns the query of [`crate::RemoteKey::erased_unix_ms`] for the shard of `object`.
+pub fn create_erasure_query(index: &IndexClient, object: &ObjectKey) -> GetErasedKey {
+    let key_digest = compute_key_digest(index, object.bucket_id, &object.key);
+    let digests = vec![key_digest, compute_removal_digest(index, object)];
+    GetErasedKey { bucket_id: object.bucket_id, digests }
+}
+
 /// Its record has the time until which the target can apply `write`.
 pub fn compute_write_digest(
     index: &IndexClient,

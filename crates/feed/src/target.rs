@@ -121,6 +121,8 @@ pub struct RemoteKey {
     pub object: Option<RemoteObject>,
     /// Whether a groupstore may lack the object because of a loss, and not of a deletion.
     pub may_be_lost: bool,
+    /// The timestamp of the deletion, if a groupstore has erased the absent key and kept a record.
+    pub erased_unix_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -305,6 +307,8 @@ pub const TIMESTAMPS_HEADER: &str = "x-groupstore-timestamps";
 pub const TAGS_ORIGIN_HEADER: &str = "x-groupstore-tags-origin";
 /// In the response to a HEAD, has [`LOST_STATE`] or [`CUSTOMER_KEY_STATE`].
 pub const STATE_HEADER: &str = "x-groupstore-state";
+/// In the response to such a HEAD, has [`RemoteKey::erased_unix_ms`].
+pub const ERASURE_HEADER: &str = "x-groupstore-erased";
 /// On a HEAD of a bucket, asks for [`Site::fetch_replication_start`], which the response has in it.
 pub const REPLICATION_START_HEADER: &str = "x-groupstore-replication-start";
 /// Likewise, for the number of the site's shards.

@@ -4,6 +4,7 @@
 //! once, however often a command is repeated. No record holds a key or a prefix. A closed or
 //! expired erasure removes nothing, so a delayed worker cannot remove what is written after the erasure.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::AddAssign;
 
@@ -12,6 +13,7 @@ use groupstore_consensus::store::ScanStep;
 use groupstore_types::{BlobId, BucketId, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::feed::KeyDigest;
 use crate::keys::{CLEANUP_TAG, RowTag, decode_cleanup_key, encode_blob_key};
 use crate::listing::list_versions;
 pub use crate::prefix_set::{MAX_PREFIX_LENGTH, PrefixSet, PrefixSetError};
@@ -86,6 +88,13 @@ pub enum ErasureStep {
     FinishTasks { digest: PrefixDigest, keys: Vec<CleanupKey> },
     /// Every later step of this erasure does nothing.
     Close,
+    /// `RemoveVersions` for a bucket whose deletions are replicated. If that removes the current object
+    /// of a versioned key, it stores the deletion's timestamp as an [`crate::feed::ErasedKey`].
+    RemoveReplicatedVersions {
+        bucket_id: BucketId,
+        prefixes: Vec<PrefixVersions>,
+        key_digests: BTreeMap<String, KeyDigest>,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -24,6 +24,7 @@ const UNREADABLE_REASON: &str =
     "it was removed here as unreadable, so the target has the last copy";
 pub const ONLY_AT_TARGET_REASON: &str =
     "only the target has it; `replicate --resync --prune` deletes such keys";
+const ERASED_REASON: &str = "the target has erased its key after it was written";
 const REMOVED_AT_ORIGIN_REASON: &str = "it was written at the target, which no longer has it; \
     `replicate --resync --prune` copies such objects back";
 
@@ -102,6 +103,9 @@ impl KeyState<'_> {
             let is_changed_here = self.cause.has_change() && !self.is_target(origins.tags);
             return if has_customer_key {
                 Plan::Skip(CUSTOMER_KEY_REASON)
+            } else if self.remote.erased_unix_ms > Some(timestamps.content_unix_ms) {
+                // The erasure's deletion would follow the copy, but leave it as a noncurrent version.
+                Plan::Skip(ERASED_REASON)
             } else if self.is_target(origins.content)
                 && !is_changed_here
                 && !self.remote.may_be_lost

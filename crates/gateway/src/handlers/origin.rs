@@ -2,9 +2,9 @@
 
 use groupstore_controller::catalog::Permission;
 use groupstore_feed::{
-    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER, SHARD_COUNT_HEADER,
-    STATE_HEADER, SubscriptionKind, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, compute_site_id,
-    format_origin, parse_origin, parse_timestamps,
+    CUSTOMER_KEY_STATE, ERASURE_HEADER, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER,
+    SHARD_COUNT_HEADER, STATE_HEADER, SubscriptionKind, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER,
+    compute_site_id, create_erasure_query, format_origin, parse_origin, parse_timestamps,
 };
 use groupstore_http1::Response;
 use groupstore_index::feed::{GetKeyRecord, RowOrigins};
@@ -115,27 +115,30 @@ pub async fn describe_unreadable_key(
 ) -> RequestResult<Option<Response>> {
     let index = service.objects.index();
     let object = request.get_object();
-    let query = index.query(
-        index.find_shard(&object),
-        GetKeyRecord(object),
-        request.context.get_deadline(),
-    );
+    let (shard_id, deadline) = (index.find_shard(&object), request.context.get_deadline());
+    let query = index.query(shard_id, GetKeyRecord(object.clone()), deadline);
     let record = query.await.map_err(GatewayError::from)?;
     let mut response = Response::default();
-    let state = match &record.row {
+    let headers = response.headers_mut();
+    match &record.row {
         Some(row) if row.value.customer_key_check.is_some() => {
-            let headers = response.headers_mut();
             insert_etag(headers, row.value.digest.etag);
             insert_last_modified(headers, row);
             request.insert_origin(headers, Some(row));
-            CUSTOMER_KEY_STATE
+            headers.insert(STATE_HEADER, HeaderValue::from_static(CUSTOMER_KEY_STATE));
         }
-        None if record.lost_unix_ms.is_some() || service.catalog.is_index_recovered() => {
+        Some(_) => return Ok(None),
+        None => {
+            if record.lost_unix_ms.is_some() || service.catalog.is_index_recovered() {
+                headers.insert(STATE_HEADER, HeaderValue::from_static(LOST_STATE));
+            }
+            // It is read after the row, so it covers the erasure that has removed that.
+            let query = index.query(shard_id, create_erasure_query(index, &object), deadline);
+            if let Some(unix_ms) = query.await.map_err(GatewayError::from)? {
+                headers.insert(ERASURE_HEADER, unix_ms.into());
+            }
             *response.status_mut() = StatusCode::NOT_FOUND;
-            LOST_STATE
         }
-        _ => return Ok(None),
-    };
-    response.headers_mut().insert(STATE_HEADER, HeaderValue::from_static(state));
+    }
     Ok(Some(response))
 }

@@ -1,16 +1,17 @@
 //! Deletions by clients, by lifecycle rules and by an erasure.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use groupstore_types::object::{ReplicaOrigin, RequestSource, Timestamps};
-use groupstore_types::{BucketId, ObjectKey, VersionId};
+use groupstore_types::{BucketId, ObjectKey, VersionId, Versioning};
 
 use super::Applier;
 use super::versions::OpenKey;
 use crate::change::{Change, ChangeKind};
 use crate::erasure::ErasureRecord;
 use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
-use crate::feed::RowOrigins;
+use crate::feed::{ErasedKey, KeyDigest, RowOrigins};
 use crate::keys::encode_version_key;
 use crate::protocol::{KeyVersion, Receipt, VersionReceipt};
 use crate::rows::{ObjectRow, RequestIdentity, VersionRow};
@@ -136,16 +137,27 @@ impl Applier<'_, '_> {
         self.record_change(change)
     }
 
-    /// Returns what it removed.
+    /// Returns what it removed. See [`crate::erasure::ErasureStep::RemoveReplicatedVersions`] for
+    /// `key_digests`.
     pub(super) fn erase_versions(
         &mut self,
         bucket_id: BucketId,
         versions: Vec<KeyVersion>,
+        key_digests: &BTreeMap<String, KeyDigest>,
     ) -> io::Result<ErasureRecord> {
         let mut removed = ErasureRecord::default();
         for KeyVersion { key, version_id } in versions {
             let object = ObjectKey { bucket_id, key };
             let key = &mut self.open_key(&object)?;
+            if let Some(&digest) = key_digests.get(&object.key)
+                && key.current.as_ref().is_some_and(|row| row.get_version().id == version_id)
+                && self.get_versioning(&object)? != Versioning::Unversioned
+                && let Some(origin) = self.issue_origin(key, RequestSource::Client)?
+            {
+                // The other site's next write exceeds only its timestamp floor, which is bounded.
+                let deleted_unix_ms = origin.modified_unix_ms.min(self.get_max_floor());
+                ErasedKey { digest, deleted_unix_ms }.store(self.transaction, bucket_id)?;
+            }
             let Some(row) = self.delete_version(key, version_id, Deleter::Erasure)? else {
                 continue;
             };

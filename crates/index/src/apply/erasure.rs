@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::codec;
+use groupstore_types::{BucketId, codec};
 
 use super::Applier;
 use super::cleanup::TaskProgress;
@@ -12,6 +12,7 @@ use crate::erasure::{
     ErasureKey, ErasureRecord, ErasureStep, MIN_NUMBER_KEY, PrefixDigest, PrefixRow,
     PrefixVersions, encode_number_bound,
 };
+use crate::feed::KeyDigest;
 use crate::keys::encode_cleanup_key;
 use crate::protocol::Receipt;
 use crate::rows::{CleanupKey, CleanupKind, CleanupTask};
@@ -32,10 +33,10 @@ impl Applier<'_, '_> {
         }
         match step {
             ErasureStep::RemoveVersions { bucket_id, prefixes } => {
-                for PrefixVersions { digest, versions } in prefixes {
-                    let removed = self.erase_versions(bucket_id, versions)?;
-                    self.record_removal(erasure, digest, removed)?;
-                }
+                self.erase_prefixes(erasure, bucket_id, prefixes, &BTreeMap::new())?
+            }
+            ErasureStep::RemoveReplicatedVersions { bucket_id, prefixes, key_digests } => {
+                self.erase_prefixes(erasure, bucket_id, prefixes, &key_digests)?
             }
             ErasureStep::FinishTasks { digest, keys } => {
                 let initial_count = self.count_open_uploads(&keys)?;
@@ -53,6 +54,20 @@ impl Applier<'_, '_> {
             ErasureStep::Close => self.transaction.put(closing_key, &None::<PrefixDigest>),
         }
         Ok(Receipt::Done)
+    }
+
+    fn erase_prefixes(
+        &mut self,
+        erasure: ErasureKey,
+        bucket_id: BucketId,
+        prefixes: Vec<PrefixVersions>,
+        key_digests: &BTreeMap<String, KeyDigest>,
+    ) -> io::Result<()> {
+        for PrefixVersions { digest, versions } in prefixes {
+            let removed = self.erase_versions(bucket_id, versions, key_digests)?;
+            self.record_removal(erasure, digest, removed)?;
+        }
+        Ok(())
     }
 
     fn record_removal(

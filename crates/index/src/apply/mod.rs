@@ -135,7 +135,7 @@ impl<'a, 'store> Applier<'a, 'store> {
                 self.expire_keys(bucket_id, &rule, keys)?;
             }
             Command::EraseVersions { bucket_id, versions } => {
-                self.erase_versions(bucket_id, versions)?;
+                self.erase_versions(bucket_id, versions, &Default::default())?;
             }
             Command::ExpireErasures { min_number } => return Ok(self.expire_erasures(min_number)?),
             Command::Erase { erasure, step } => {

@@ -38,7 +38,7 @@ impl Applier<'_, '_> {
         Ok(floor_unix_ms.map(|unix_ms| if unix_ms > self.get_max_floor() { 0 } else { unix_ms }))
     }
 
-    fn get_max_floor(&self) -> u64 {
+    pub(super) fn get_max_floor(&self) -> u64 {
         self.time.unix_time_ms.saturating_add(MAX_FLOOR_LEAD_MS)
     }
 

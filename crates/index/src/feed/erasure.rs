@@ -72,7 +72,7 @@ impl KeyDigest {
 }
 
 impl ErasedKey {
-    pub(super) fn store(
+    pub(crate) fn store(
         self,
         transaction: &mut Transaction,
         bucket_id: BucketId,

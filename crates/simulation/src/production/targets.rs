@@ -221,7 +221,7 @@ impl Site for Targets {
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
         let key = key.to_owned();
         let object = self.send_request(move |state| Ok(state.objects.get(&key).cloned())).await?;
-        Ok(RemoteKey { object, may_be_lost: false })
+        Ok(RemoteKey { object, ..Default::default() })
     }
 
     async fn compute_plain_etag(&self, key: &str, _: &RemoteObject) -> TargetResult<ETag> {

@@ -23,10 +23,11 @@ use aws_sdk_s3::primitives::DateTime;
 use aws_sdk_s3::types::{EncodingType, ServerSideEncryption, Tag, Tagging};
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
-    CUSTOMER_KEY_STATE, LOST_STATE, MARKER_HEADER, ORIGIN_HEADER, REPLICATION_START_HEADER,
-    RemoteItem, RemoteKey, RemoteMarker, RemoteObject, RemotePage, RemoteWrite, SHARD_COUNT_HEADER,
-    STATE_HEADER, Site, SourceObject, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, Target, TargetError,
-    TargetResult, format_origin, format_timestamps, normalize_headers, parse_origin,
+    CUSTOMER_KEY_STATE, ERASURE_HEADER, LOST_STATE, MARKER_HEADER, ORIGIN_HEADER,
+    REPLICATION_START_HEADER, RemoteItem, RemoteKey, RemoteMarker, RemoteObject, RemotePage,
+    RemoteWrite, SHARD_COUNT_HEADER, STATE_HEADER, Site, SourceObject, TAGS_ORIGIN_HEADER,
+    TIMESTAMPS_HEADER, Target, TargetError, TargetResult, format_origin, format_timestamps,
+    normalize_headers, parse_origin,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
 use groupstore_types::object::{ETag, ReplicaOrigin, Tags, Timestamps};
@@ -225,7 +226,9 @@ impl Site for S3Site {
         }
         let state = response_headers.get(STATE_HEADER);
         let Ok(output) = output else {
-            return Ok(RemoteKey { object: None, may_be_lost: state == Some(LOST_STATE) });
+            let erased_unix_ms = response_headers.get(ERASURE_HEADER).and_then(|x| x.parse().ok());
+            let may_be_lost = state == Some(LOST_STATE);
+            return Ok(RemoteKey { object: None, may_be_lost, erased_unix_ms });
         };
         let stored_headers =
             response_headers.iter_bytes().filter(|(name, _)| is_stored_header(name));
@@ -247,7 +250,7 @@ impl Site for S3Site {
             has_customer_key: state == Some(CUSTOMER_KEY_STATE),
             marker: self.parse_marker(&response_headers, is_minio),
         };
-        Ok(RemoteKey { object: Some(object), may_be_lost: false })
+        Ok(RemoteKey { object: Some(object), ..Default::default() })
     }
 
     async fn compute_plain_etag(&self, key: &str, object: &RemoteObject) -> TargetResult<ETag> {
