@@ -91,30 +91,77 @@ def test_a_receipt_names_the_receiver_that_missed_events_before_the_wait(cluster
         assert len(hook.list_records()) < 21 and hook.name in read_erasure()["targets_with_a_gap"]
 
 
-@pytest.mark.xfail(raises=RemainingObjectError, strict=True, reason="known issue")
-@pytest.mark.parametrize("trigger", ["deleted parent", "late write"])
-def test_an_erasure_reaches_a_key_that_no_listing_shows(cluster, minio, trigger):
+def wait_for_block_or_removal(cluster, replication, read_erasure):
+    def is_blocked():
+        return f'target="{replication.target}" lacks the deletion' in cluster.run("status").stdout
+
+    wait_until(lambda: is_blocked() or read_erasure()["state"] != "removing")
+
+
+def replicate_hidden_key(replication):
+    set_versioning(replication.destination_client, replication.bucket, "Enabled")
+    for key in ["photo/1", HIDDEN_KEY]:
+        replication.put_object(key)
+        replication.wait_until_caught_up()
+
+
+@pytest.mark.parametrize("trigger", ["deleted parent", "erased parent"])
+def test_an_erasure_reaches_a_key_that_a_delete_marker_hides(cluster, minio, trigger):
     with replicate_through_proxy(cluster, minio) as (replication, proxy):
-        set_versioning(replication.destination_client, replication.bucket, "Enabled")
-        replication.put_object("photo/1")
-        replication.wait_until_caught_up()
-        if trigger == "late write":
-            proxy.hold_next("PUT")
-        replication.put_object(HIDDEN_KEY)
-        replication.wait_until_caught_up()
-        if trigger == "late write":
-            replication.delete_object(HIDDEN_KEY)
-            replication.wait_until_caught_up()
-        else:
-            # Its delete marker still hides the key.
+        replicate_hidden_key(replication)
+        if trigger == "deleted parent":
             replication.delete_object("photo/1")
             replication.wait_until_caught_up()
-            proxy.is_partitioned = True
+        proxy.is_partitioned = True
+        read_erasure = start_erasure(replication, "photo/1")
+        wait_for_block_or_removal(cluster, replication, read_erasure)
+        proxy.is_partitioned = False
+        wait_until(lambda: read_erasure()["state"] == "erased")
+        replication.start("--resync").wait_until_caught_up()
+        assert not has_hidden_key(replication)
+
+
+def test_an_erasure_does_not_wait_for_a_versioned_store_that_has_no_parent(cluster, minio):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        set_versioning(replication.destination_client, replication.bucket, "Enabled")
+        replication.put_object(HIDDEN_KEY)
+        replication.wait_until_caught_up()
+        proxy.is_partitioned = True
         read_erasure = start_erasure(replication, "photo/1/")
         wait_until(lambda: read_erasure()["state"] == "erased")
         proxy.is_partitioned = False
-        if trigger == "late write":
-            proxy.forward_request(proxy.held_request)
+        replication.wait_until_caught_up()
+        assert not has_hidden_key(replication)
+
+
+def test_an_erasure_waits_for_the_late_write_of_a_hidden_key(cluster, minio):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        replication.put_object("photo/1")
+        replication.wait_until_caught_up()
+        proxy.hold_next("PUT")
+        replication.put_object(HIDDEN_KEY)
+        replication.wait_until_caught_up()
+        replication.delete_object(HIDDEN_KEY)
+        replication.wait_until_caught_up()
+        read_erasure = start_erasure(replication, "photo/1/")
+        wait_for_block_or_removal(cluster, replication, read_erasure)
+        response, body = proxy.forward_request(proxy.held_request)
+        assert response.status == 200, body
+        replication.start("--resync").wait_until_caught_up()
+        wait_until(lambda: not has_hidden_key(replication))
+
+
+@pytest.mark.xfail(raises=RemainingObjectError, strict=True, reason="known issue")
+def test_an_erasure_reaches_a_key_that_another_writers_object_hides(cluster, minio):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        replication.put_object(HIDDEN_KEY)
+        replication.wait_until_caught_up()
+        replication.destination_client.put_object(Bucket=replication.bucket, Key="photo/1")
+        proxy.is_partitioned = True
+        read_erasure = start_erasure(replication, "photo/1/")
+        wait_for_block_or_removal(cluster, replication, read_erasure)
+        proxy.is_partitioned = False
+        wait_until(lambda: read_erasure()["state"] == "erased")
         replication.start("--resync").wait_until_caught_up()
         if has_hidden_key(replication):
             raise RemainingObjectError(f"MinIO serves key={HIDDEN_KEY}")

@@ -2,7 +2,7 @@
 //!
 //! A replication that is behind still owes its target the deletions. So a digest of each such key is
 //! recorded first, by which a listing of the target finds the key again. MinIO does not list `a/b` while
-//! it has `a`, so the erasure of such a key waits for the target instead.
+//! it has any version of `a`, so the erasure of such a key waits for the target instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -108,6 +108,26 @@ pub fn compute_other_store_digest(index: &IndexClient, subscription: &Subscripti
     compute_record_digest(index, "other store", &object, &subscription.id)
 }
 
+/// Describes a key without revealing it. A bucket has few distinct ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct KeyDimensions {
+    byte_count: usize,
+    slash_count: usize,
+}
+
+impl KeyDimensions {
+    pub fn from_key(key: &str) -> Self {
+        Self { byte_count: key.len(), slash_count: key.matches('/').count() }
+    }
+
+    /// Has a record in the sweeping shard once such a key was replicated to a versioned store other
+    /// than a groupstore. Its versions stay there after its deletion, and hide the keys below it.
+    pub fn compute_digest(self, index: &IndexClient, subscription: &Subscription) -> KeyDigest {
+        let object = ObjectKey { bucket_id: subscription.bucket_id, key: String::new() };
+        compute_record_digest(index, "versioned key", &object, &(&subscription.target_name, self))
+    }
+}
+
 fn derive_digest(index: &IndexClient, scope: &[u8]) -> KeyDigest {
     let digest = index.groups().rpc_client().secret().derive_stable_erasure_id(scope);
     KeyDigest(*digest.first_chunk().expect("it has 32 bytes"))
@@ -119,7 +139,8 @@ impl Subscriptions {
     /// consumers until `wait_deadline` to deliver them, and adds those that have not to `late_targets`,
     /// also if it then fails. Those are told of the erasure, and so is a watcher that is behind.
     ///
-    /// With `may_block`, it fails while a target lacks a deletion that no listing of it would find.
+    /// With `may_block`, it fails while a target lacks a deletion, or may get a late write, that no
+    /// listing of it would find.
     pub async fn erase_changes(
         &self,
         bucket_id: BucketId,
@@ -346,22 +367,35 @@ impl ShardErasure<'_> {
         if !rule.replicates_deletions || timestamps.is_empty() {
             return Ok(());
         }
-        if self.may_block
-            && may_be_pending
-            && self.has_unlisted_key(subscription, timestamps.keys()).await?
-        {
-            sleep(UNLISTED_KEY_DELAY).await;
-            return Err(SubscriptionError::Invalid(format!(
-                "target={:?} has not received the deletion of a key below another object, which MinIO \
-                 does not list; the erasure waits for it, for up to two fifths of its deadline",
-                subscription.target_name
-            )));
+        if may_be_pending {
+            self.check_listable_keys(subscription, timestamps.keys()).await?;
         }
         let keys = timestamps.iter().map(|(key, &deleted_unix_ms)| ErasedKey {
             digest: compute_key_digest(&self.client.index, self.bucket_id, key),
             deleted_unix_ms,
         });
         _ = self.run_action(Action::RetainErasedKeys { keys: keys.collect() }).await?;
+        Ok(())
+    }
+
+    /// With `may_block`, fails if a sweep would have to delete one of `keys`, and may not find it.
+    async fn check_listable_keys(
+        &self,
+        subscription: &Subscription,
+        keys: impl Iterator<Item = &String>,
+    ) -> Result<(), SubscriptionError> {
+        if self.may_block
+            && matches!(&subscription.kind, SubscriptionKind::Replication(x) if x.replicates_deletions)
+            && self.has_unlisted_key(subscription, keys).await?
+        {
+            sleep(UNLISTED_KEY_DELAY).await;
+            return Err(SubscriptionError::Invalid(format!(
+                "target={:?} lacks the deletion, or may get a late write, of a key below another \
+                 object, which MinIO does not list; the erasure waits for it, for up to two fifths \
+                 of its deadline",
+                subscription.target_name
+            )));
+        }
         Ok(())
     }
 
@@ -408,7 +442,8 @@ impl ShardErasure<'_> {
         Ok(is_other_store)
     }
 
-    /// Whether the target may be MinIO, and one of `keys` continues an existing key after a `/`.
+    /// Whether the target may be MinIO, and one of `keys` continues after a `/` a key that exists here,
+    /// or that may have versions there.
     async fn has_unlisted_key(
         &self,
         subscription: &Subscription,
@@ -421,6 +456,16 @@ impl ShardErasure<'_> {
         if parents.is_empty() || !self.may_be_other_store(subscription).await? {
             return Ok(false);
         }
+        let Self { client, bucket_id, .. } = *self;
+        let dimensions = BTreeSet::from_iter(parents.iter().map(|x| KeyDimensions::from_key(x)));
+        let digests = dimensions.iter().map(|x| x.compute_digest(&client.index, subscription));
+        for digests in Vec::from_iter(digests).chunks(MAX_RECORDS_PER_COMMAND) {
+            let query = GetErasedKey { bucket_id, digests: digests.into() };
+            if client.index.query(SWEEP_SHARD_ID, query, client.compute_deadline()).await?.is_some()
+            {
+                return Ok(true);
+            }
+        }
         let lookups = stream::iter(parents).map(|key| async move { self.find_absence(&key).await });
         lookups
             .buffered(MAX_CONCURRENT_LOOKUPS)
@@ -431,8 +476,14 @@ impl ShardErasure<'_> {
     /// Records the late writes of each key, by which a sweep recognizes their effect.
     async fn record_late_writes(
         &self,
+        subscription: &Subscription,
         key_writes: Vec<(String, Vec<SentWrite>)>,
-    ) -> Result<(), ExecuteError> {
+    ) -> Result<(), SubscriptionError> {
+        let uploads = key_writes.iter().filter(|(_, writes)| {
+            writes.iter().any(|x| matches!(x, SentWrite::Object { .. } | SentWrite::Copy { .. }))
+        });
+        let uploaded_keys = Vec::from_iter(uploads.map(|(key, _)| key.clone()));
+        self.check_listable_keys(subscription, uploaded_keys.iter()).await?;
         let Self { client, bucket_id, .. } = *self;
         let now_unix_ms = client.controller.rpc_client().environment().system.get_unix_time_ms();
         let mut keys = Vec::new();
@@ -546,8 +597,8 @@ impl ShardErasure<'_> {
                 self.read_erased_letters(&mut reader, decode_deferred_key).await?
             {
                 had_letters = true;
-                self.record_late_writes(page.iter().filter_map(decode_deferred_writes).collect())
-                    .await?;
+                let late_writes = page.iter().filter_map(decode_deferred_writes).collect();
+                self.record_late_writes(subscription, late_writes).await?;
                 let changes = page.into_iter().map(|x| DeadLetterChange::Remove(x.id)).collect();
                 _ = self.run_action(Action::ChangeDeferredWork { consumer_id, changes }).await?;
             }
@@ -581,7 +632,7 @@ impl ShardErasure<'_> {
             }
             self.record_keys(subscription, &state.list_change_timestamps(&keys), true).await?;
             let late_writes = keys.iter().map(|key| (key.clone(), state.list_late_writes(key)));
-            self.record_late_writes(late_writes.collect()).await?;
+            self.record_late_writes(subscription, late_writes.collect()).await?;
             let compute_digest =
                 |key: &str| compute_key_digest(&self.client.index, self.bucket_id, key);
             state.remove_keys(&keys, compute_digest, now_unix_ms);

@@ -75,6 +75,11 @@ pub trait Site: Send + Sync {
     /// Returns when a groupstore's bucket got the oldest of its own replications, if it has any.
     async fn fetch_replication_start(&self) -> TargetResult<Option<u64>>;
 
+    /// Whether an answer has named a version of an object.
+    fn has_versions(&self) -> bool {
+        false
+    }
+
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey>;
 
     /// Reads all bytes of an object that has no [`RemoteObject::plain_etag`].

@@ -4,13 +4,16 @@
 //! read. A groupstore compares the timestamps when it applies the write. Any other site compares
 //! the ETag, so it refuses a late write unless that is the same again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::MapWatch;
-use groupstore_index::feed::{GetCheckpoint, GetErasedKey, GetKeyRecord, KeyDigest, KeyRecord};
+use groupstore_index::feed::{
+    Action, ErasedKey, GetCheckpoint, GetErasedKey, GetKeyRecord, KeyDigest, KeyRecord,
+};
 use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
 use groupstore_index::rows::{ObjectRow, VersionSummary};
 use groupstore_object_store::{ObjectStore, create_deadline};
@@ -21,12 +24,13 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
+use super::SWEEP_SHARD_ID;
 use super::cause::{Cause, Trigger};
 use super::loss_audit::UNRECORDED_LOSS_REASON;
 use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, UNREPLICABLE_REASON, is_echo};
 use super::recheck::SentWrite;
-use crate::consumer::FeedSignal;
-use crate::erasure::{compute_key_digest, compute_prefix_digest};
+use crate::consumer::{FeedSignal, retry_index_call, run_action};
+use crate::erasure::{KeyDimensions, compute_key_digest, compute_prefix_digest};
 use crate::limiter::{TargetLimiter, TargetPermit};
 use crate::{
     RemoteKey, RemoteObject, RemoteWrite, ReplicationRule, Site, SourceObject, Subscription,
@@ -34,6 +38,7 @@ use crate::{
 };
 
 const MAX_SEARCHED_VERSION_COUNT: usize = 1000;
+const MAX_CACHED_DIMENSION_COUNT: usize = 4096;
 const START_CACHE_DURATION: Duration = Duration::from_secs(5);
 const SEEDED_COPY_REASON: &str = "the target had the same bytes, and began to replicate first, so \
     it keeps its metadata and tags; `replicate --resync --prune` replaces them";
@@ -87,6 +92,7 @@ pub struct Replication {
     target_site_id: Mutex<Option<Option<u64>>>,
     /// The latest answer of [`Site::fetch_replication_start`], and its time.
     target_start: Mutex<Option<(Instant, Option<u64>)>>,
+    recorded_dimensions: Mutex<BTreeSet<KeyDimensions>>,
     pub(super) limiter: Arc<TargetLimiter>,
 }
 
@@ -152,8 +158,18 @@ impl Replication {
         site: Arc<dyn Site>,
         limiter: Arc<TargetLimiter>,
     ) -> Self {
-        let (target_site_id, target_start) = Default::default();
-        Self { objects, subscription, rule, site, maps, target_site_id, target_start, limiter }
+        let (target_site_id, target_start, recorded_dimensions) = Default::default();
+        Self {
+            objects,
+            subscription,
+            rule,
+            site,
+            maps,
+            target_site_id,
+            target_start,
+            recorded_dimensions,
+            limiter,
+        }
     }
 
     pub(super) async fn get_target_site_id(&self) -> TargetResult<Option<u64>> {
@@ -426,7 +442,32 @@ impl Replication {
             local: &local,
             remote: &remote,
         };
-        self.execute_plan(attempt, object, &state, progress).await
+        let result = self.execute_plan(attempt, object, &state, progress).await?;
+        if target_site_id.is_none() && self.site.has_versions() {
+            self.record_dimensions(KeyDimensions::from_key(key)).await;
+        }
+        Ok(result)
+    }
+
+    /// Is retried without a limit, because a failure would discard the result of a finished write.
+    async fn record_dimensions(&self, dimensions: KeyDimensions) {
+        if self.recorded_dimensions.lock().contains(&dimensions) {
+            return;
+        }
+        let index = self.objects.index();
+        let digest = dimensions.compute_digest(index, &self.subscription);
+        let attempt = |deadline| {
+            let keys = vec![ErasedKey { digest, deleted_unix_ms: 0 }];
+            let action = Action::RetainErasedKeys { keys };
+            run_action(index, SWEEP_SHARD_ID, self.subscription.bucket_id, action, deadline)
+        };
+        // The action is never rejected.
+        _ = retry_index_call(attempt).await;
+        let mut recorded = self.recorded_dimensions.lock();
+        if recorded.len() >= MAX_CACHED_DIMENSION_COUNT {
+            recorded.clear();
+        }
+        recorded.insert(dimensions);
     }
 
     async fn execute_plan<'a>(

@@ -41,6 +41,7 @@ use crate::transport::describe_error;
 /// No object has this ETag.
 const IMPOSSIBLE_ETAG: &str = "fence";
 const REQUEST_ID_HEADER: &str = "x-amz-request-id";
+const VERSION_ID_HEADER: &str = "x-amz-version-id";
 const UNKNOWN_ORIGIN: ReplicaOrigin = ReplicaOrigin { site_id: 0, modified_unix_ms: 0 };
 
 pub struct S3Site {
@@ -52,6 +53,7 @@ pub struct S3Site {
     has_returned_marker: AtomicBool,
     /// From the latest confirmed HEAD of the bucket.
     has_request_ids: AtomicBool,
+    has_versions: AtomicBool,
 }
 
 impl S3Site {
@@ -62,6 +64,7 @@ impl S3Site {
             is_minio: AtomicBool::new(false),
             has_returned_marker: AtomicBool::new(false),
             has_request_ids: AtomicBool::new(false),
+            has_versions: AtomicBool::new(false),
         }
     }
 
@@ -87,6 +90,10 @@ impl S3Site {
             require_field(answer.request_id(), REQUEST_ID_HEADER)?;
         }
         Ok(())
+    }
+
+    fn detect_versioning(&self, version_id: Option<&str>) {
+        self.has_versions.fetch_or(version_id.is_some(), Relaxed);
     }
 
     fn parse_marker(&self, headers: &Headers, is_minio: bool) -> RemoteMarker {
@@ -194,6 +201,10 @@ impl Site for S3Site {
         self.fetch_site_detail(REPLICATION_START_HEADER).await
     }
 
+    fn has_versions(&self) -> bool {
+        self.has_versions.load(Relaxed)
+    }
+
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
         let capture = HeaderCapture::default();
         let request =
@@ -216,6 +227,7 @@ impl Site for S3Site {
             self.confirm_absence(key, status).await?;
         }
         self.check_request_id(&response_headers)?;
+        self.detect_versioning(response_headers.get(VERSION_ID_HEADER));
         let is_minio = response_headers.get("server").is_some_and(|x| x.starts_with("MinIO"));
         self.is_minio.store(is_minio, Relaxed);
         // MinIO drops a key's empty segments, so a write would change another object.
@@ -317,7 +329,9 @@ impl Site for S3Site {
             .set_if_match_last_modified_time(modified_time)
             .customize();
         let request = request.mutate_request(identify_write(write));
-        self.check_request_id(&run_request(0, request.send()).await?)
+        let output = run_request(0, request.send()).await?;
+        self.detect_versioning(output.version_id());
+        self.check_request_id(&output)
     }
 
     /// Each shard of a groupstore has its own records of IDs, so the fence is sent with a key of each.

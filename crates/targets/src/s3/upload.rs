@@ -103,6 +103,7 @@ impl S3Site {
         let request = request.customize().interceptor(self.create_headers(write, source)?);
         let request = request.mutate_request(identify_write(write));
         let output = run_request(digest.size, request.send()).await?;
+        self.detect_versioning(output.version_id());
         check_etag(digest.etag, output.e_tag(), is_kms(output.server_side_encryption()))
     }
 
@@ -159,6 +160,7 @@ impl S3Site {
         let request = request.customize().mutate_request(identify_write(write));
         let output =
             run_request(source.value.digest.size / ASSEMBLY_SPEEDUP, request.send()).await?;
+        self.detect_versioning(output.version_id());
         check_etag(etag, output.e_tag(), uses_kms || is_kms(output.server_side_encryption()))
     }
 
