@@ -287,16 +287,25 @@ class RevivedObjectError(AssertionError):
     """The known issue itself, and no failure of a test's set-up."""
 
 
-@pytest.mark.xfail(raises=RevivedObjectError, strict=True, reason="known issue")
-def test_a_write_of_a_stopped_replication_cannot_follow_the_next_one(primary, secondary):
+KNOWN_ISSUE = pytest.mark.xfail(raises=RevivedObjectError, strict=True, reason="known issue")
+
+
+@pytest.mark.parametrize("is_partitioned", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+def test_a_write_of_a_stopped_replication_cannot_follow_the_next_one(
+    primary, secondary, is_partitioned
+):
     with replicate_through_proxy(primary, secondary) as (replication, proxy):
         proxy.hold_next("PUT", is_silent=True)
         replication.put_object("photo")
         wait_until(lambda: proxy.held_request)
         replication.delete_object("photo")
-        primary.read_json(
+        proxy.is_partitioned = is_partitioned
+        result = primary.run(
             "admin", "stop-replication", replication.bucket, "--target", replication.target
         )
+        assert result.returncode == 0, result.stderr
+        assert ("may still apply a write" in result.stderr) == is_partitioned
+        proxy.is_partitioned = False
         replication.start("--resync").wait_until_caught_up()
         proxy.forward_request(proxy.held_request)
         if list_keys(replication.destination_client, replication.bucket):

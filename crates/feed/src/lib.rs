@@ -15,6 +15,7 @@ mod notifier;
 mod progress;
 mod replication;
 mod settings;
+mod stop;
 mod subscriptions;
 mod target;
 mod transfer_window;

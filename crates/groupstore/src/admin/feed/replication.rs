@@ -105,7 +105,18 @@ impl FeedClient {
         let subscription = subscription.with_context(|| {
             format!("bucket={bucket_name:?} does not replicate to target={target_name:?}")
         })?;
-        self.subscriptions.remove_subscription(subscription).await?;
+        let options = PairOptions {
+            bucket: bucket_name.into(),
+            target: target_name.into(),
+            target_bucket: None,
+        };
+        let Pair { site, .. } = self.connect_pair(&options).await?;
+        if self.subscriptions.stop_replication(subscription, &*site).await? {
+            eprintln!(
+                "The replication has stopped, but target={target_name:?} may still apply a write \
+                 that is on its way. Check it with `groupstore admin compare` after 20 minutes."
+            );
+        }
         Ok(describe_subscription(subscription))
     }
 
