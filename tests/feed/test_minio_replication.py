@@ -1,10 +1,19 @@
 """Replication to MinIO, which signs, stores and returns some headers in its own way."""
 
+import io
 import random
+import tarfile
+import time
 
 import pytest
 from minio_server import KMS_KEY_ID, MinioServer
-from replicated_bucket import Replication, check_stable_replicas, post_fields, put_raw_headers
+from replicated_bucket import (
+    Replication,
+    check_stable_replicas,
+    post_fields,
+    put_raw_headers,
+    replicate_through_proxy,
+)
 
 from s3_clients import list_keys, read_object, set_versioning
 
@@ -122,3 +131,22 @@ def test_a_marker_takes_no_room_from_long_headers(replication):
         replication.bucket, lambda feed: feed["is_caught_up"] or feed["dead_letter_count"]
     )
     assert feed["dead_letter_count"] == 0
+
+
+@pytest.mark.parametrize("value", ["true", "untrue"])
+def test_metadata_cannot_make_minio_unpack_an_object(cluster, minio, value):
+    archive_bytes = io.BytesIO()
+    with tarfile.open(fileobj=archive_bytes, mode="w") as archive:
+        member = tarfile.TarInfo("photo")
+        member.mtime = int(time.time())
+        archive.addfile(member)
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        proxy.rewrite_header = lambda name, text: "nginx" if name == "server" else text
+        replication.put_object("photo", b"original")
+        replication.wait_until_caught_up()
+        metadata = {"Snowball-Auto-Extract": value}
+        replication.put_object("batch.tar", archive_bytes.getvalue(), Metadata=metadata)
+        feed = cluster.wait_for_feed(replication.bucket, lambda x: x["dead_letter_count"])
+        objects = replication.read_objects(replication.destination_client)
+        assert {key: fields["Body"] for key, fields in objects.items()} == {"photo": b"original"}
+        assert "unpack" in feed["dead_letter_reason"]

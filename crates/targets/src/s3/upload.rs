@@ -25,6 +25,7 @@ use super::{
 };
 use crate::transport::sanitize_text;
 
+const EXTRACTION_HEADER: &str = "x-amz-meta-snowball-auto-extract";
 const MAX_CONCURRENT_PARTS: usize = 4;
 /// A target is taken to assemble parts this many times faster than it receives them.
 const ASSEMBLY_SPEEDUP: u64 = 1000;
@@ -61,6 +62,19 @@ fn check_etag(expected: ETag, actual: Option<&str>, uses_kms: bool) -> TargetRes
     Ok(())
 }
 
+/// MinIO unpacks the body of such a PUT over other keys. A proxy can hide that a store is MinIO, so
+/// this applies to every store but a groupstore.
+fn check_extraction_header(source: &SourceObject) -> TargetResult {
+    let requests_extraction = source.value.attributes.headers.iter().any(|(name, value)| {
+        name == EXTRACTION_HEADER && String::from_utf8_lossy(value).contains("true")
+    });
+    if requests_extraction {
+        let reason = format!("its header={EXTRACTION_HEADER} would make MinIO unpack it");
+        return Err(TargetError::Rejected(reason));
+    }
+    Ok(())
+}
+
 struct UploadedPart {
     md5: Md5Digest,
     uses_kms: bool,
@@ -82,6 +96,9 @@ impl S3Site {
         write: &RemoteWrite,
         source: &SourceObject,
     ) -> TargetResult {
+        if write.expected_timestamps.is_none() {
+            check_extraction_header(source)?;
+        }
         let digest = &source.value.digest;
         let mut request =
             (self.client.put_object().bucket(&self.bucket_name).key(escape_key(&write.key)))
