@@ -12,7 +12,7 @@ from watch_command import start_watch
 from webhook_receiver import WebhookReceiver, set_rules
 
 from local_cluster import wait_until
-from s3_clients import set_versioning
+from s3_clients import list_keys, set_versioning
 
 HIDDEN_KEY = "photo/1/thumbnail"
 
@@ -149,6 +149,25 @@ def test_an_erasure_waits_for_the_late_write_of_a_hidden_key(cluster, minio):
         assert response.status == 200, body
         replication.start("--resync").wait_until_caught_up()
         wait_until(lambda: not has_hidden_key(replication))
+
+
+def test_the_deletions_of_a_waiting_erasure_outlast_the_feeds_retention(tmp_path, minio):
+    with (
+        FeedCluster(tmp_path, "--shards=1", "--gateway-args=--feed-retention 15s") as source,
+        replicate_through_proxy(source, minio) as (replication, proxy),
+    ):
+        for key in ["alice/photo", "photo/1", HIDDEN_KEY]:
+            replication.put_object(key)
+        replication.wait_until_caught_up()
+        proxy.is_partitioned = True
+        # They fill the window of tasks, so the deletions stay in the feed.
+        for number in range(260):
+            replication.put_object(f"dave/{number}")
+        read_erasure = start_erasure(replication, "alice/", "photo/1/")
+        wait_until(lambda: read_erasure()["state"] != "removing", 90)
+        proxy.is_partitioned = False
+        assert replication.wait_until_caught_up()["gap_count"] > 0
+        assert "alice/photo" not in list_keys(replication.destination_client, replication.bucket)
 
 
 @pytest.mark.xfail(raises=RemainingObjectError, strict=True, reason="known issue")

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_consensus::ExecuteError;
 use groupstore_index::IndexClient;
@@ -172,9 +172,11 @@ impl Subscriptions {
                     erasures.push(erasure);
                 }
             }
-            try_join_all(erasures.into_iter().map(|erasure| erasure.run(wait_deadline))).await
+            let results = join_all(erasures.into_iter().map(|x| x.run(wait_deadline))).await;
+            results.into_iter().collect::<Result<(), SubscriptionError>>()
         });
-        try_join_all(erasures).await.map(drop)
+        // A shard that waits for its target must not keep the others from recording their deletions.
+        join_all(erasures).await.into_iter().collect()
     }
 
     /// Whether the target of `subscription` is still being checked for a late write.
@@ -270,8 +272,14 @@ impl ShardErasure<'_> {
             {
                 // What remains of the entries that it has read is in its checkpoint or dead letters.
                 let position = self.fetch_consumer(late).await?.map(|saved| saved.position);
-                let is_unread = position < page.sequences.last().copied();
-                self.record_keys(late, &page.change_timestamps, is_unread).await?;
+                if position < page.sequences.last().copied()
+                    && let Err(error) =
+                        self.check_listable_keys(late, page.change_timestamps.keys()).await
+                {
+                    self.record_remaining_entries(late, last_sequence).await?;
+                    return Err(error);
+                }
+                self.record_keys(late, &page.change_timestamps).await?;
             }
             self.late_targets.lock().extend(late_targets.iter().cloned());
             _ = self.run_action(Action::EraseEntries { sequences: page.sequences }).await?;
@@ -361,20 +369,38 @@ impl ShardErasure<'_> {
         &self,
         subscription: &Subscription,
         timestamps: &BTreeMap<String, u64>,
-        may_be_pending: bool,
     ) -> Result<(), SubscriptionError> {
         let SubscriptionKind::Replication(rule) = &subscription.kind else { return Ok(()) };
         if !rule.replicates_deletions || timestamps.is_empty() {
             return Ok(());
-        }
-        if may_be_pending {
-            self.check_listable_keys(subscription, timestamps.keys()).await?;
         }
         let keys = timestamps.iter().map(|(key, &deleted_unix_ms)| ErasedKey {
             digest: compute_key_digest(&self.client.index, self.bucket_id, key),
             deleted_unix_ms,
         });
         _ = self.run_action(Action::RetainErasedKeys { keys: keys.collect() }).await?;
+        Ok(())
+    }
+
+    /// Records the deletions up to `through` that stay in the feed while the erasure waits, because
+    /// its retention may end first. A record of the last sequence spares the next attempt that work.
+    async fn record_remaining_entries(
+        &self,
+        subscription: &Subscription,
+        through: Sequence,
+    ) -> Result<(), SubscriptionError> {
+        let Self { client, shard_id, bucket_id, prefixes, .. } = *self;
+        let object = ObjectKey { bucket_id, key: String::new() };
+        let digest = compute_record_digest(&client.index, "recorded entries", &object, prefixes);
+        let query = GetErasedKey { bucket_id, digests: vec![digest] };
+        let recorded = client.index.query(shard_id, query, client.compute_deadline()).await?;
+        let mut position = Some(Sequence(recorded.unwrap_or(0)));
+        while let Some(page) = self.read_erased_entries(&mut position, through).await? {
+            self.record_keys(subscription, &page.change_timestamps).await?;
+            let last_sequence = page.sequences.last().expect("a page is not empty");
+            let keys = vec![ErasedKey { digest, deleted_unix_ms: last_sequence.0 }];
+            _ = self.run_action(Action::RetainErasedKeys { keys }).await?;
+        }
         Ok(())
     }
 
@@ -588,7 +614,9 @@ impl ShardErasure<'_> {
                 had_letters = true;
                 let timestamps = (page.iter())
                     .filter_map(|letter| get_letter_key(letter).zip(find_change_timestamp(letter)));
-                self.record_keys(subscription, &timestamps.collect(), true).await?;
+                let timestamps = BTreeMap::from_iter(timestamps);
+                self.check_listable_keys(subscription, timestamps.keys()).await?;
+                self.record_keys(subscription, &timestamps).await?;
                 let ids = page.into_iter().map(|letter| letter.id).collect();
                 _ = self.run_action(Action::EraseDeadLetters { consumer_id, ids }).await?;
             }
@@ -630,7 +658,9 @@ impl ShardErasure<'_> {
                 sleep(FULL_CHECKPOINT_DELAY).await;
                 continue;
             }
-            self.record_keys(subscription, &state.list_change_timestamps(&keys), true).await?;
+            let timestamps = state.list_change_timestamps(&keys);
+            self.check_listable_keys(subscription, timestamps.keys()).await?;
+            self.record_keys(subscription, &timestamps).await?;
             let late_writes = keys.iter().map(|key| (key.clone(), state.list_late_writes(key)));
             self.record_late_writes(subscription, late_writes.collect()).await?;
             let compute_digest =
