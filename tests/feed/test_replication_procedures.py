@@ -1,6 +1,7 @@
 """The failover and each way back of docs/replication.md, step by step."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -245,3 +246,17 @@ def test_an_attempt_that_started_before_a_hold_writes_nothing(tmp_path, second):
         # The delayed HEAD is followed by a deletion, or after a failure by a HEAD of the bucket.
         wait_until(lambda: len(proxy.forwarded_requests) >= 2)
         assert "photo" in list_keys(replication.destination_client, replication.bucket)
+
+
+def test_a_resync_fills_a_target_bucket_that_was_created_again(sites):
+    forward, backward = sites.forward, sites.backward
+    backward.put_object("photo", b"second site")
+    sites.check_convergence()
+    arguments = [backward.bucket, "--target", backward.target]
+    backward.source.read_json("admin", "stop-replication", *arguments)
+    backward.delete_object("photo")
+    backward.source_client.delete_bucket(Bucket=backward.bucket)
+    backward.source_client.create_bucket(Bucket=backward.bucket)
+    # The target's gateways cache the deleted bucket for up to 1 s.
+    time.sleep(2)
+    assert forward.start("--resync").check_convergence() == {"photo": b"second site"}

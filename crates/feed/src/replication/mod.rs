@@ -74,6 +74,8 @@ struct Replicator {
     next_probe_at: Option<Instant>,
     unsaved_rechecks: Vec<DeadLetterChange>,
     is_other_store_recorded: bool,
+    /// Whether this owner has read a page of a scan.
+    has_scanned: bool,
 }
 
 pub async fn replicate_shard(
@@ -97,6 +99,7 @@ pub async fn replicate_shard(
         next_probe_at: None,
         unsaved_rechecks: Vec::new(),
         is_other_store_recorded: false,
+        has_scanned: false,
     };
     replicator.run_feed_action(replicator.consumer.shard_id, Action::EnableTimestamps).await;
     loop {
@@ -273,6 +276,10 @@ impl Replicator {
         let Some(Scan { start, cause }) = self.state.scan.take_if(|_| max_items > 0) else {
             return;
         };
+        if start.is_empty() || !self.has_scanned {
+            self.replication.invalidate_target_site_id();
+        }
+        self.has_scanned = true;
         let Consumer { objects, subscription, shard_id, .. } = &self.consumer;
         let query = ListQuery { start, ..ListQuery::new(subscription.bucket_id, "", max_items) };
         let query = Query::ListObjects(query);

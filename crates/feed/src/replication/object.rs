@@ -184,6 +184,11 @@ impl Replication {
         *self.target_site_id.lock() == Some(None)
     }
 
+    /// A bucket that is created again has another ID, and no request fails if none was sent meanwhile.
+    pub(super) fn invalidate_target_site_id(&self) {
+        self.target_site_id.lock().take_if(|site_id| site_id.is_some());
+    }
+
     async fn refresh_target_site_id(&self) -> TargetResult<Option<u64>> {
         let result = self.site.fetch_site_id().await;
         *self.target_site_id.lock() = result.as_ref().ok().copied();
