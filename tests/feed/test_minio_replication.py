@@ -150,3 +150,24 @@ def test_metadata_cannot_make_minio_unpack_an_object(cluster, minio, value):
         objects = replication.read_objects(replication.destination_client)
         assert {key: fields["Body"] for key, fields in objects.items()} == {"photo": b"original"}
         assert "unpack" in feed["dead_letter_reason"]
+
+
+def test_a_key_with_an_empty_segment_changes_no_other_behind_a_proxy(cluster, minio):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        client, bucket = replication.destination_client, replication.bucket
+        proxy.rewrite_header = lambda name, text: "nginx" if name == "server" else text
+        replication.put_object("copy", b"original")
+        client.put_object(Bucket=bucket, Key="a/foreign", Body=b"original")
+        replication.wait_until_caught_up()
+        keys = ["/copy", "a//foreign", "/absent"]
+        for key in keys:
+            replication.put_object(key, b"another object")
+        feed = cluster.wait_for_feed(
+            bucket, lambda x: x["is_caught_up"] or x["dead_letter_count"] == len(keys)
+        )
+        assert not feed["is_caught_up"]
+        for key in keys:
+            replication.delete_object(key)
+        replication.wait_until_caught_up()
+        bodies = {key: read_object(client, bucket, key) for key in list_keys(client, bucket)}
+        assert bodies == dict.fromkeys(["a/foreign", "copy"], b"original")

@@ -41,6 +41,10 @@ use crate::transport::describe_error;
 /// No object has this ETag.
 const IMPOSSIBLE_ETAG: &str = "fence";
 const REQUEST_ID_HEADER: &str = "x-amz-request-id";
+/// Has the error code in MinIO's answer to a HEAD.
+const MINIO_ERROR_HEADER: &str = "x-minio-error-code";
+/// Is expected to be absent.
+const PROBE_KEY: &str = "groupstore-probe";
 const VERSION_ID_HEADER: &str = "x-amz-version-id";
 const UNKNOWN_ORIGIN: ReplicaOrigin = ReplicaOrigin { site_id: 0, modified_unix_ms: 0 };
 
@@ -83,6 +87,21 @@ impl S3Site {
             }
         };
         run_request(0, send).await?
+    }
+
+    /// Whether the store is MinIO, also behind a proxy that replaces the `Server` header.
+    async fn probe_minio(&self) -> TargetResult<bool> {
+        let request =
+            self.client.head_object().bucket(&self.bucket_name).key(escape_key(PROBE_KEY));
+        let send = async {
+            match request.send().await {
+                Err(SdkError::ServiceError(error)) if error.raw().status().as_u16() == 404 => {
+                    Ok(error.raw().headers().contains_key(MINIO_ERROR_HEADER))
+                }
+                result => result.map(|_| false),
+            }
+        };
+        run_request(0, send).await
     }
 
     fn check_request_id(&self, answer: &impl RequestId) -> TargetResult {
@@ -231,7 +250,12 @@ impl Site for S3Site {
         let is_minio = response_headers.get("server").is_some_and(|x| x.starts_with("MinIO"));
         self.is_minio.store(is_minio, Relaxed);
         // MinIO drops a key's empty segments, so a write would change another object.
-        if is_minio && (key.starts_with('/') || key.contains("//")) {
+        if (key.starts_with('/') || key.contains("//"))
+            && find_origin(&response_headers).is_none()
+            && (is_minio
+                || response_headers.contains_key(MINIO_ERROR_HEADER)
+                || output.is_ok() && self.probe_minio().await?)
+        {
             return Err(TargetError::InvalidKey(
                 "the target cannot store its key unchanged".into(),
             ));
