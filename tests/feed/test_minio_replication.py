@@ -171,3 +171,17 @@ def test_a_key_with_an_empty_segment_changes_no_other_behind_a_proxy(cluster, mi
         replication.wait_until_caught_up()
         bodies = {key: read_object(client, bucket, key) for key in list_keys(client, bucket)}
         assert bodies == dict.fromkeys(["a/foreign", "copy"], b"original")
+
+
+def test_a_deletion_outlasts_a_minio_that_lacks_its_bucket(cluster, minio, tmp_path):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        bucket = replication.bucket
+        replication.put_object("photo")
+        replication.wait_until_caught_up()
+        # MinIO answers like this after a start without its volume.
+        with MinioServer(tmp_path) as empty_minio:
+            proxy.upstream = empty_minio.address
+            replication.delete_object("photo")
+            cluster.wait_for_feed(bucket, lambda x: x["is_caught_up"] or x["error"])
+            proxy.upstream = minio.address
+        assert replication.check_convergence() == {}

@@ -241,7 +241,9 @@ impl Site for S3Site {
         let output = run_request(0, send).await?;
         let response_headers = capture.take_headers();
         if let Err(status) = output
-            && (status != 404 || response_headers.request_id().is_none())
+            && (status != 404
+                || response_headers.request_id().is_none()
+                || response_headers.get(MINIO_ERROR_HEADER).is_some_and(|x| x != "NoSuchKey"))
         {
             self.confirm_absence(key, status).await?;
         }
