@@ -179,6 +179,18 @@ def test_a_refused_deletion_of_an_erased_key_repeats_no_prune(source, secondary)
         assert list_keys(client, bucket) == ["later"]
 
 
+def test_a_prune_retries_the_deletion_of_a_key_that_was_once_erased(source, secondary):
+    with replicate_through_proxy(source, secondary) as (replication, proxy):
+        client, bucket = replication.destination_client, replication.bucket
+        erase_during_outage(replication, proxy)
+        client.put_object(Bucket=bucket, Key="alice/photo", Body=b"later")
+        replication.wait_until_caught_up()
+        replication.start("--resync", "--prune")
+        source.wait_for_feed(bucket, lambda x: x["is_caught_up"] or x["error"])
+        proxy.inspect_request = lambda request: None
+        assert replication.check_convergence() == {}
+
+
 def test_keep_deleted_ends_the_sweeps_for_an_erased_key(source, secondary):
     with replicate_through_proxy(source, secondary, hides_groupstore=True) as (replication, proxy):
         erase_during_outage(replication, proxy)

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_index::feed::{Action, ConsumerRequest};
+use groupstore_index::feed::{Action, ConsumerRequest, ErasedKey};
 use groupstore_object_store::create_deadline;
 use groupstore_types::ObjectKey;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use super::cause::Cause;
 use super::object::{Attempt, AttemptResult, FailureScope};
 use super::recheck::SentWrite;
 use crate::consumer::{FeedSignal, run_action};
+use crate::erasure::compute_key_digest;
 use crate::{RemotePage, TargetResult};
 
 pub const MAX_CONCURRENT_LOOKUPS: usize = 64;
@@ -159,7 +160,7 @@ impl Replication {
         let now_unix_ms = environment.system.get_unix_time_ms();
         let attempts = stream::iter(objects).map(|object| async move {
             let attempt = Attempt {
-                key: object.key,
+                key: object.key.clone(),
                 write_id: u64::from_le_bytes(environment.generate_bytes()),
                 cause: if prunes { Cause::from_request(now_unix_ms) } else { Cause::SCAN },
                 is_fence: false,
@@ -168,10 +169,11 @@ impl Replication {
                 signal: signal.clone(),
                 intent_sender: None,
             };
-            self.run_attempt(&attempt).await
+            (object, self.run_attempt(&attempt).await)
         });
         let mut results = attempts.buffered(MAX_CONCURRENT_LOOKUPS);
-        while let Some(result) = results.next().await {
+        let mut failed_objects = Vec::new();
+        while let Some((object, result)) = results.next().await {
             match result {
                 AttemptResult::Failed(failure) if failure.scope == FailureScope::AllKeys => {
                     return Err(failure.description);
@@ -180,12 +182,23 @@ impl Replication {
                     swept.key_error =
                         Some(format!("cannot delete an erased key: {}", failure.description));
                     swept.needs_repetition = true;
+                    failed_objects.push(object);
                 }
                 AttemptResult::Skipped(reason) => swept.skip_reasons.push(reason),
                 // MinIO lists `a/b` only after `a` is deleted.
                 AttemptResult::Done => swept.needs_repetition |= self.is_other_store(),
                 _ => {}
             }
+        }
+        // The repetition does not prune, but deletes each object that is older than its key's record.
+        let index = self.objects.index();
+        for object in failed_objects.into_iter().filter(|_| prunes) {
+            let digest = compute_key_digest(index, object.bucket_id, &object.key);
+            let keys = vec![ErasedKey { digest, deleted_unix_ms: now_unix_ms }];
+            let (shard_id, action) = (index.find_shard(&object), Action::RetainErasedKeys { keys });
+            let result = run_action(index, shard_id, object.bucket_id, action, create_deadline());
+            // The action is never rejected.
+            _ = result.await.map_err(|error| format!("index: {error}"))?;
         }
         Ok(())
     }
