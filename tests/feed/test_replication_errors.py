@@ -118,3 +118,20 @@ def test_a_maintenance_page_does_not_turn_an_echo_into_a_change(sites):
     sites.backward_proxy.inspect_request = lambda request: None
     backward.wait_until_caught_up()
     assert list_keys(forward.source_client, forward.bucket) == []
+
+
+def test_a_refused_part_is_sent_again_within_its_upload(primary, secondary):
+    with replicate_through_proxy(primary, secondary) as (replication, proxy):
+        refused_paths = set()
+
+        def refuse_first_attempt(request):
+            # The path has the upload's ID.
+            if "partNumber=2" in request.path and request.path not in refused_paths:
+                refused_paths.add(request.path)
+                return Refusal(503, "SlowDown")
+            return None
+
+        proxy.inspect_request = refuse_first_attempt
+        replication.upload_parts("video", [bytes(5 << 20), b"end"])
+        primary.wait_for_feed(replication.bucket, lambda x: x["is_caught_up"] or x["error"])
+        assert replication.list_differences() == {} and len(refused_paths) == 1

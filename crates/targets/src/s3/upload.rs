@@ -10,7 +10,7 @@ use aws_sdk_s3::primitives::ByteStream;
 use aws_sdk_s3::types::{CompletedMultipartUpload, CompletedPart};
 use base64_simd::STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_feed::{RemoteWrite, SourceObject, TargetError, TargetResult};
+use groupstore_feed::{RemoteWrite, SourceObject, TargetError, TargetResult, retry_request};
 use groupstore_types::object::{ChecksumAlgorithm, ETag};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
@@ -158,8 +158,10 @@ impl S3Site {
             *end += size;
             Some(*end - size..*end)
         }));
-        let uploads = stream::iter((1..).zip(ranges))
-            .map(|(part_number, range)| self.upload_part(source, upload_id, part_number, range));
+        // A part can be sent again, because each of its requests has the same bytes.
+        let uploads = stream::iter((1..).zip(ranges)).map(|(part_number, range)| {
+            retry_request(move || self.upload_part(source, upload_id, part_number, range.clone()))
+        });
         let parts: Vec<_> = uploads.buffered(MAX_CONCURRENT_PARTS).try_collect().await?;
         let etag = source.value.digest.etag;
         if Md5::digest(Vec::from_iter(parts.iter().flat_map(|part| part.md5)))[..] != etag.md5 {
