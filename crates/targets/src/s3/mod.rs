@@ -251,8 +251,9 @@ impl Site for S3Site {
         self.detect_versioning(response_headers.get(VERSION_ID_HEADER));
         let is_minio = response_headers.get("server").is_some_and(|x| x.starts_with("MinIO"));
         self.is_minio.store(is_minio, Relaxed);
-        // MinIO drops a key's empty segments, so a write would change another object.
-        if (key.starts_with('/') || key.contains("//"))
+        // MinIO drops a key's empty segments, and stores `a/` as `a__XLDIR__`, so a write would
+        // change another object.
+        if (key.starts_with('/') || key.contains("//") || key.ends_with("__XLDIR__"))
             && find_origin(&response_headers).is_none()
             && (is_minio
                 || response_headers.contains_key(MINIO_ERROR_HEADER)
@@ -273,9 +274,9 @@ impl Site for S3Site {
         let modified_time = require_field(output.last_modified, "Last-Modified")?;
         let etag = parse_etag(output.e_tag())?;
         let size = require_field(output.content_length, "Content-Length")? as u64;
-        // With versioning and SSE-S3, MinIO returns the encrypted ETag of an empty directory key.
+        // With SSE-S3, MinIO can return the encrypted ETag of a directory key.
         let is_etag_encrypted =
-            is_kms(output.server_side_encryption()) || is_minio && size == 0 && key.ends_with('/');
+            is_kms(output.server_side_encryption()) || is_minio && key.ends_with('/');
         let object = RemoteObject {
             size,
             plain_etag: (!is_etag_encrypted).then(|| etag.clone()),
