@@ -39,7 +39,6 @@ def wait_until_processed(replication):
     )
 
 
-@pytest.mark.xfail(raises=ChangedReplicaError, strict=True, reason="known issue")
 @pytest.mark.parametrize("deletes_alias", [False, True])
 def test_a_key_with_the_directory_suffix_spares_the_directory_key(cluster, minio, deletes_alias):
     replication = Replication(cluster, minio).start()
@@ -50,12 +49,11 @@ def test_a_key_with_the_directory_suffix_spares_the_directory_key(cluster, minio
     wait_until_processed(replication)
     if deletes_alias:
         replication.delete_object(ALIAS_KEY)
-        wait_until_processed(replication)
+        replication.wait_until_caught_up()
     if (body := read_replica(replication, "album/")) != b"":
         raise ChangedReplicaError(f"key='album/' has {body=} after a change of {ALIAS_KEY=}")
 
 
-@pytest.mark.xfail(raises=FalseDifferenceError, strict=True, reason="known issue")
 @pytest.mark.parametrize("is_versioned", [False, True])
 def test_a_nonempty_directory_key_is_compared_with_sse_s3(cluster, minio, is_versioned):
     replication = Replication(cluster, minio)
