@@ -9,5 +9,6 @@ now waits for the archive. A job that began with almost no space stayed slow aft
 
 **Test.** The same one. Its paced deletions could also follow the first compaction, and then be too few for another, so it now holds reclamation
 until all are made. With only the hold it failed 13 of 60 runs, with only the fix 26 of 48, and with both 0 of 30.
+It also asserts that one batch frees three times as much as the first can. Without the fix the largest is 3 kB, and with it 11 to 18 kB. The duration is no such measure: it is 7 to 48 s with the fix.
 
 **Cost.** None.

@@ -316,7 +316,20 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
         }
     }
     cluster.change_map(&[MapChange::SetReclamationHold(None)]);
-    cluster.wait_until(|| check_usage() < used_bytes * 2 / 3 && !cluster.has_remains(&deleted));
+    let mut previous_files = cluster.hosts.disks[0].list_allocated_bytes();
+    let mut max_batch_bytes = 0;
+    cluster.wait_until(|| {
+        let files = cluster.hosts.disks[0].list_allocated_bytes();
+        for (name, old_bytes) in previous_files.iter().filter(|(name, _)| name.ends_with(".group"))
+        {
+            let freed_bytes = old_bytes.saturating_sub(files.get(name).copied().unwrap_or(0));
+            max_batch_bytes = max_batch_bytes.max(freed_bytes);
+        }
+        previous_files = files;
+        check_usage() < used_bytes * 2 / 3 && !cluster.has_remains(&deleted)
+    });
+    // The first batch is an eighth of the free space, and so about `used_bytes / 96`.
+    assert!(max_batch_bytes > used_bytes / 32, "max_batch_bytes={max_batch_bytes}");
     cluster.assert_intact(&live);
 }
 
