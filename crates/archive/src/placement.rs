@@ -54,6 +54,10 @@ fn compute_copy_count(map: &ClusterMap) -> usize {
     MAX_COPY_COUNT.min(usize::from(map.settings.parity_count) + 1)
 }
 
+fn is_nearly_full(DiskEntry { space, .. }: &DiskEntry) -> bool {
+    space.free_bytes < space.capacity_bytes / 100 * MIN_FREE_PERCENT
+}
+
 fn list_usable_disks(map: &ClusterMap) -> impl Iterator<Item = (&DiskId, &DiskEntry)> {
     map.disks
         .iter()
@@ -77,15 +81,14 @@ impl Placement {
                     || failure.time.elapsed() >= EXCLUSION_PERIOD
             })
         }));
-        disks.sort_by_cached_key(|(disk_id, DiskEntry { space, .. })| {
-            let is_nearly_full = space.free_bytes < space.capacity_bytes / 100 * MIN_FREE_PERCENT;
+        disks.sort_by_cached_key(|(disk_id, disk)| {
             let seed = self.group_id.0.into();
             let space = self.shortage.as_ref().and_then(|shortage| shortage.spaces.get(disk_id));
             let space = space.filter(|_| !self.has_failure(disk_id, FailureCause::Other));
             (
                 Reverse(space.map(|space| space.free_bytes)),
                 self.failures.get(disk_id).map(|failure| failure.time),
-                is_nearly_full,
+                is_nearly_full(disk),
                 XxHash3_64::oneshot_with_seed(seed, &disk_id.0.to_le_bytes()),
             )
         });
@@ -120,6 +123,10 @@ impl Placement {
             }
             is_exhausted
         })
+    }
+
+    pub fn has_shortage(&self) -> bool {
+        self.shortage.is_some()
     }
 
     pub fn get_shortage_duration(&self) -> Duration {
@@ -194,10 +201,12 @@ impl OpenFile {
         let offset = self.length;
         let bytes = self.cipher.seal_frame(self.client.environment(), offset, frame)?;
         let length = bytes.len() as u64;
-        // Otherwise each retry would leave a copy on the disks that still have space.
-        let has_refused =
-            |id| placement.failures.get(id).is_some_and(|last| last.cause != FailureCause::Other);
-        if self.file.disk_ids.iter().any(has_refused) {
+        // An append that one disk refuses would otherwise stay on the others, and take their headroom.
+        let may_refuse = |id| {
+            placement.failures.get(id).is_some_and(|last| last.cause != FailureCause::Other)
+                || map.disks.get(id).is_some_and(is_nearly_full)
+        };
+        if placement.has_shortage() || self.file.disk_ids.iter().any(may_refuse) {
             let operation = FileOperation::CheckSpace { byte_count: length };
             self.change_copies(map, placement, operation, Payload::default()).await?;
         }

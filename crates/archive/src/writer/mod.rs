@@ -103,6 +103,8 @@ pub struct Writer {
     /// The last of the chain's change files, while it can be appended to.
     output: Option<OpenFile>,
     new_snapshot: Option<NewSnapshot>,
+    /// The first change file of the disposable chains since the latest commit of a snapshot.
+    first_disposable_file: Option<FileNumber>,
     /// The change files that are removed to make space for the snapshot that they lack.
     discarded_files: Option<RangeInclusive<FileNumber>>,
     /// The failed attempts at the snapshot that is needed now.
@@ -136,6 +138,7 @@ impl Writer {
             chain: Chain::new(0),
             output: None,
             new_snapshot: None,
+            first_disposable_file: None,
             discarded_files: None,
             abandoned_snapshot_count: 0,
             flush_at: Instant::now(),
@@ -231,6 +234,7 @@ impl Writer {
         }
         let is_disposable = !(listing.list_files(self.group_id))
             .any(|file| file.lineage == lineage && file.kind == FileKind::Snapshot);
+        self.first_disposable_file = None;
         self.discarded_files = None;
         let archived_index = chain.as_ref().map_or(applied_index, |chain| chain.last_index);
         let start_index = match chain {
@@ -266,9 +270,13 @@ impl Writer {
     }
 
     fn abandon_snapshot(&mut self) {
-        if self.new_snapshot.take().is_some() {
+        if let Some(snapshot) = self.new_snapshot.take() {
             self.abandoned_snapshot_count += 1;
             self.audited_disks = None;
+            // The next attempt needs the space of this one.
+            if snapshot.output.length > 0 && self.placement.has_shortage() {
+                self.audit_at = Instant::now();
+            }
         }
     }
 
@@ -348,6 +356,10 @@ impl Writer {
     fn create_file(&mut self, map: &ClusterMap, kind: FileKind) -> Result<OpenFile> {
         let mut disk_ids = self.placement.choose_disks(map);
         disk_ids.truncate(self.placement.limit_copy_count(map, kind == FileKind::Snapshot));
+        // Only the disks of a partial snapshot admit changes to their headroom.
+        if let Some(snapshot) = self.new_snapshot.as_ref().filter(|_| self.has_only_headroom(map)) {
+            disk_ids.clone_from(&snapshot.output.file.disk_ids);
+        }
         if disk_ids.is_empty() {
             return Err(ArchiveError::NoDisk);
         }
@@ -410,6 +422,11 @@ impl Writer {
             let frame = Frame::Changes { first_index, end, transactions: changes.transactions };
             let had_only_headroom = self.has_only_headroom(map);
             if let Err(error) = self.append_changes(map, &frame).await {
+                // No snapshot continues before a flush succeeds, so it would keep its space forever.
+                if had_only_headroom && self.new_snapshot.is_some() {
+                    self.abandon_snapshot();
+                    return Err(error);
+                }
                 if !had_only_headroom || !self.has_only_headroom(map) {
                     return Err(error);
                 }
@@ -433,9 +450,7 @@ impl Writer {
     /// Whether even the best disks refuse more changes until a snapshot has replaced the earlier ones.
     fn has_only_headroom(&self, map: &ClusterMap) -> bool {
         let is_refusing = |disk_id| self.placement.has_failure(&disk_id, FailureCause::Headroom);
-        self.output.is_none()
-            && self.new_snapshot.is_none()
-            && self.placement.choose_disks(map).into_iter().any(is_refusing)
+        self.output.is_none() && self.placement.choose_disks(map).into_iter().any(is_refusing)
     }
 
     async fn append_changes(&mut self, map: &ClusterMap, frame: &Frame) -> Result {
@@ -450,6 +465,9 @@ impl Writer {
         output.append_frame(map, &mut self.placement, frame).await?;
         if old_length == 0 {
             self.chain.change_files.push(output.file.clone());
+            if self.chain.is_disposable {
+                self.first_disposable_file.get_or_insert(output.file.number);
+            }
         }
         self.chain.change_bytes += output.length - old_length;
         self.output = Some(output);
@@ -532,6 +550,7 @@ impl Writer {
             return Ok(());
         }
         self.chain.is_disposable = false;
+        self.first_disposable_file = None;
         self.discarded_files = None;
         snapshot.output.commit_snapshot(map, &mut self.placement).await?;
         self.chain.change_files.retain(|file| file.number > snapshot.output.file.number);

@@ -1,7 +1,7 @@
 //! Makes space for an archive that fits on no disk. Reclamation cannot, because it waits for that archive.
 //!
-//! Invariant: only a file's copy on its first disk is ever given up, so leaders that do this at the same
-//! time leave the other copies.
+//! Invariant: a copy is given up only if a disk with a higher ID has one that is at least as long. So
+//! leaders that do this at the same time leave a whole copy, whichever disks each of them reaches.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,6 +30,7 @@ impl Writer {
         let has_no_space_for_snapshot = self.placement.take_exhaustion(true);
         if has_no_space_for_changes || (has_no_space_for_snapshot && self.chain.snapshot.is_none())
         {
+            self.abandon_snapshot();
             self.discard_changes();
             if self.placement.get_shortage_duration() >= MIN_SHORTAGE_DURATION {
                 self.remove_first_copies(map).await;
@@ -40,21 +41,19 @@ impl Writer {
     /// Changes that lack a snapshot must not take the space that it needs.
     fn discard_changes(&mut self) {
         if self.chain.is_disposable
-            && let Some(first) = self.chain.change_files.first()
+            && let Some(first) = self.first_disposable_file
         {
             let last_number = FileNumber { term: self.term, sequence: self.last_sequence };
             // The first file stays, and shows a restore that the gap before it is no damage.
-            let second_number = FileNumber { sequence: first.number.sequence + 1, ..first.number };
-            let first_number =
-                self.discarded_files.take().map_or(second_number, |old| *old.start());
-            self.discarded_files = Some(first_number..=last_number);
+            let second_number = FileNumber { sequence: first.sequence + 1, ..first };
+            self.discarded_files = Some(second_number..=last_number);
             self.audited_disks = None;
             self.skip_changes();
         }
     }
 
-    /// Frees about the length of a snapshot on one disk. The next snapshot then fits there, and its
-    /// commit frees as much on the others.
+    /// Frees about the length of a snapshot on the available disk with the lowest ID among the latest
+    /// snapshot's. The next snapshot then fits there, and its commit frees as much on the others.
     async fn remove_first_copies(&mut self, map: &ClusterMap) {
         let client = self.resources.controller.rpc_client();
         let disks = map.disks.values().filter(|disk| map.is_disk_available(disk));
@@ -66,20 +65,20 @@ impl Writer {
         let Some(snapshot) = files.iter().rfind(|file| file.kind == FileKind::Snapshot) else {
             return;
         };
+        let is_available =
+            |id: &&_| map.disks.get(*id).is_some_and(|disk| map.is_disk_available(disk));
+        let Some(first_id) = snapshot.disk_ids.iter().filter(is_available).min() else { return };
         let find_expendable_copy = |file: &ArchiveFile| {
             let copies = listing.list_copies(file);
             let find_copy = |disk_id| {
                 let directory_id = map.disks.get(disk_id)?.directory_id;
                 copies.iter().find(|copy| copy.directory_id == directory_id)
             };
-            let (first_id, other_ids) = file.disk_ids.split_first()?;
             let first_copy = find_copy(first_id)?;
             let is_whole =
                 |disk_id| find_copy(disk_id).is_some_and(|copy| copy.length >= first_copy.length);
-            let is_expendable = snapshot.disk_ids.first() == Some(first_id)
-                && file.kind != FileKind::Rollback
-                && !other_ids.is_empty()
-                && other_ids.iter().all(is_whole);
+            let is_expendable = file.kind != FileKind::Rollback
+                && file.disk_ids.iter().filter(|disk_id| *disk_id > first_id).any(is_whole);
             is_expendable.then(|| first_copy.clone())
         };
         let deadline = Instant::now() + WRITE_TIMEOUT;

@@ -31,14 +31,14 @@ fn read_seed_count() -> u64 {
 }
 
 /// The machines after the loss of every index directory.
-struct LostIndex {
+pub struct LostIndex {
     hosts: Hosts,
     client: Client,
 }
 
 impl LostIndex {
     /// Cuts the power of all nodes, and starts the storage nodes in `node_indexes` again.
-    fn create(cluster: Cluster, node_indexes: Range<usize>) -> Self {
+    pub fn create(cluster: Cluster, node_indexes: Range<usize>) -> Self {
         let Cluster { hosts, blobs, .. } = cluster;
         // It would return its data key to the restored controller.
         drop(blobs);
@@ -65,7 +65,7 @@ impl LostIndex {
     }
 
     /// Restores the index, and waits until `node_count` disks have linked their fragments.
-    fn restore_cluster(self, node_count: usize) -> Cluster {
+    pub fn restore_cluster(self, node_count: usize) -> Cluster {
         self.hosts.run(self.restore_index()).unwrap();
         let cluster = Cluster::connect(self.hosts);
         cluster.wait_until(|| {
@@ -89,7 +89,7 @@ fn get_time(cluster: &Cluster) -> Instant {
     cluster.hosts.run(async { Instant::now() })
 }
 
-fn wait_for_goal(cluster: &Cluster, goal: ArchiveGoal) {
+pub fn wait_for_goal(cluster: &Cluster, goal: ArchiveGoal) {
     cluster.wait_until(|| {
         let map = cluster.fetch_map();
         let groups = cluster.controller.raft_group_client();

@@ -4,6 +4,7 @@ mod archive;
 mod disk_faults;
 mod erasure;
 mod foreign_index;
+mod full_archive;
 mod harness;
 mod reclamation;
 mod recovery;
