@@ -14,6 +14,7 @@ provided that all others are whole. The new snapshot fits there, and its commit 
 resort was rejected, because a restore would then have unreadable objects.
 
 **Not covered.** A program that keeps taking every free block, and a cluster with `--parity 0`, whose archive has no copy to give up.
+The case shows them with `--growing-files` and `--no-parity`, as expected failures. A node that was down [could still block it](bug-full-cluster-stalls-with-node-down.md).
 
 **Cost.** While disks lack the headroom, the archive can have a single copy, until reclamation has made room for the others.
 

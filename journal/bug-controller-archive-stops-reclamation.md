@@ -15,4 +15,4 @@ while the controller has no leader, which alone can confirm that no recovery hol
 
 **Cost.** One wait for that archive when a node starts or a disk joins, and one query per confirmation during the lag.
 
-**Test.** `test_controller_whose_mirror_fails_holds_back_no_bytes`.
+**Test.** `test_controller_whose_mirror_fails_holds_back_no_bytes`. The one that ends in `_after_a_node_starts` shows what is not covered, as an expected failure.

@@ -356,6 +356,43 @@ def test_controller_whose_mirror_fails_holds_back_no_bytes(tmp_path, directory_m
         assert read_bodies(site.client).items() >= expected_bodies.items()
 
 
+class UnfreedBytesError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(raises=UnfreedBytesError, strict=True, reason="known issue")
+@pytest.mark.parametrize("event", ["join", "restart"])
+def test_controller_whose_mirror_fails_holds_back_no_bytes_after_a_node_starts(
+    tmp_path, directory_mirror, event
+):
+    def count_group_bytes():
+        return sum(path.stat().st_blocks * 512 for path in tmp_path.glob("storage-*/*.group"))
+
+    with MirroredCluster(tmp_path, directory_mirror) as site:
+        site.create_populated_cluster()
+        keys = [f"large/{index}" for index in range(120)]
+        for key in keys:
+            site.client.put_object(Bucket=BUCKET, Key=key, Body=random.randbytes(200_000))
+        site.run_admin("reclaim")
+        controller_directory = directory_mirror.root / "0000"
+        controller_directory.rename(tmp_path / "controller")
+        controller_directory.symlink_to(tmp_path / "missing")
+        site.client.create_bucket(Bucket="unmirrored")
+        names = [name for name in site.processes if name.startswith("storage")]
+        if event == "restart":
+            site.kill_nodes(*names)
+            site.start_nodes(*names)
+        else:
+            site.start_nodes(f"storage-{len(names)}")
+        initial_bytes = count_group_bytes()
+        for key in keys:
+            site.client.delete_object(Bucket=BUCKET, Key=key)
+        try:
+            wait_until(lambda: count_group_bytes() < initial_bytes / 2, timeout_seconds=25)
+        except TimeoutError as error:
+            raise UnfreedBytesError(f"initial_bytes={initial_bytes} are not freed") from error
+
+
 def test_second_cluster_leaves_the_mirror_of_the_first_unchanged(tmp_path, directory_mirror):
     with MirroredCluster(tmp_path, directory_mirror) as site:
         site.create_populated_cluster()

@@ -51,6 +51,8 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("recovery/index_outgrows_archive_headroom", 50),
     Case("recovery/index_outgrows_archive_headroom", 50, flags="--node-down"),
     Case("recovery/index_outgrows_archive_headroom", 50, flags="--no-headroom"),
+    Case("recovery/index_outgrows_archive_headroom", 50, TIMING_BUG, flags="--no-parity"),
+    Case("recovery/index_outgrows_archive_headroom", 50, TIMING_BUG, flags="--growing-files"),
     Case("recovery/new_replica_breaks_archive_link", 60, TIMING_BUG),
     Case("known/archive_with_fewer_copies", 60, TIMING_BUG),
     Case("recovery/deleted_bucket_returns_unusable", 60),

@@ -4,14 +4,19 @@ Uploads fill 36 disks, and clients then tag small objects. --node-down leaves ou
 disks, it stops one storage node that holds the archive, and restarts the index nodes. --no-headroom
 leaves out the tags, takes the headroom of 4 disks with other files, and restarts all nodes. That is
 the state of a cluster that 0.4.0 has filled. --control has no trigger.
+
+Two known issues extend --no-headroom. With --no-parity, the archive has no copy to give up. With
+--growing-files, the other files keep taking every free block.
 """
 
+import contextlib
 import itertools
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 from botocore.exceptions import BotoCoreError, ClientError
@@ -25,7 +30,10 @@ from recovery_cluster import (
     run_case,
 )
 
-IS_NODE_DOWN, LACKS_HEADROOM = "--node-down" in sys.argv, "--no-headroom" in sys.argv
+IS_NODE_DOWN = "--node-down" in sys.argv
+LACKS_PARITY, HAS_GROWING_FILES = "--no-parity" in sys.argv, "--growing-files" in sys.argv
+IS_KNOWN_ISSUE = LACKS_PARITY or HAS_GROWING_FILES
+LACKS_HEADROOM = "--no-headroom" in sys.argv or IS_KNOWN_ISSUE
 DEFAULTS = (6, 6, 20, 500, 800)
 if IS_NODE_DOWN:
     DEFAULTS = (10, 12, 12, 1500, 0)
@@ -36,7 +44,7 @@ NODE_COUNT, DISKS_PER_NODE, DISK_MIB, ROW_COUNT, TAG_COUNT = (
     int(os.environ.get(name, default)) for name, default in zip(NAMES, DEFAULTS, strict=True)
 )
 SHARD_COUNT = int(os.environ.get("SHARD_COUNT", 4 if LACKS_HEADROOM else 1))
-WAIT_SECONDS = int(os.environ.get("WAIT_SECONDS", 60))
+WAIT_SECONDS = int(os.environ.get("WAIT_SECONDS", 25 if IS_KNOWN_ISSUE else 60))
 BODY = os.urandom(1 << 20)
 
 
@@ -65,6 +73,13 @@ def fill_disks(client):
     return keys
 
 
+def grow_file(path):
+    while path.exists():
+        with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
+            file.write(bytes(shutil.disk_usage(path.parent).free))
+        time.sleep(0.005)
+
+
 def restart_nodes(cluster, client, names, take_headroom=lambda: None):
     # The shards are archived at each whole second, so this change precedes the restart unarchived.
     time.sleep(1.2 - time.time() % 1)
@@ -88,6 +103,9 @@ def check_reclamation(cluster, directories):
         for directory in [] if IS_CONTROL else directories:
             length = shutil.disk_usage(directory).free - (1 << 20)
             (directory / "foreign.log").write_bytes(bytes(max(length, 0)))
+            if HAS_GROWING_FILES:
+                arguments = [directory / "foreign.log"]
+                threading.Thread(target=grow_file, args=arguments, daemon=True).start()
 
     def put_tags(key):
         time.sleep(0.05)
@@ -132,7 +150,8 @@ def check_reclamation(cluster, directories):
 
 def find_violation():
     role_keys = {"storage": {"group_size": "1MiB", "threads": 1}}
-    with Cluster(storage_count=NODE_COUNT, shard_count=SHARD_COUNT, role_keys=role_keys) as cluster:
+    init_flags = ["--parity=0"] if LACKS_PARITY else []
+    with Cluster(3, NODE_COUNT, SHARD_COUNT, init_flags, role_keys) as cluster:
         directories = []
         try:
             for name in cluster.storage_names:
@@ -146,7 +165,7 @@ def find_violation():
             return check_reclamation(cluster, directories)
         finally:
             cluster.stop_nodes(*cluster.processes)
-            subprocess.run(["umount", *directories], check=False)
+            subprocess.run(["umount", "--lazy", *directories], check=False)
 
 
 run_case(find_violation)
