@@ -17,4 +17,4 @@ and counts as the wait for a handshake, after 1 s of which an HTTPS connection i
 and a round trip of 250 ms, 2,779 of 4,000 got `SlowDown` and the others were closed, all within 1.8 s. A usual gateway has nine times the permits.
 Sending the refusal with the server's first flight of TLS 1.3 could lift that limit, and was not tried.
 
-**Tests.** `tests/gateway/test_connection_overflow.py` and `tests/cases/overload/refusals_wait_in_backlog.py`.
+**Tests.** `tests/gateway/test_connection_overflow.py` and `tests/cases/overload/refusals_wait_in_backlog.py`. The former shows the limit with a round trip of 1.2 s, as an expected failure.

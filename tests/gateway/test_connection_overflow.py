@@ -18,20 +18,24 @@ CLIENT_COUNT = 250
 ROUND_TRIP_SECONDS = 0.25
 
 
-def connect_over_http(client, _, head):
+class NoResponseError(Exception):
+    pass
+
+
+def connect_over_http(client, _, head, round_trip_seconds):
     """Returns a function that sends `head` after one round trip, and returns its status."""
     connection = open_connection(client)
 
     def send_request():
         with connection:
-            time.sleep(ROUND_TRIP_SECONDS)
+            time.sleep(round_trip_seconds)
             connection.sendall(head)
             return receive_response(connection).status
 
     return send_request
 
 
-def connect_over_https(client, tls_context, head):
+def connect_over_https(client, tls_context, head, round_trip_seconds):
     """Like `connect_over_http`, but the round trip precedes the handshake's second flight."""
     incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
     hostname = urlsplit(client.meta.endpoint_url).hostname
@@ -44,7 +48,8 @@ def connect_over_https(client, tls_context, head):
             except ssl.SSLWantReadError:
                 connection.sendall(outgoing.read())
                 incoming.write(data := connection.recv(65536))
-                assert data, "the gateway closed the connection without a response"
+                if not data:
+                    raise ConnectionAbortedError("closed without a response") from None
 
     with contextlib.suppress(ssl.SSLWantReadError):
         session.do_handshake()
@@ -54,7 +59,7 @@ def connect_over_https(client, tls_context, head):
     def send_request():
         with connection:
             run_step(session.do_handshake)
-            time.sleep(ROUND_TRIP_SECONDS)
+            time.sleep(round_trip_seconds)
             session.write(head)
             return int(run_step(session.read)[9:12])
 
@@ -77,8 +82,24 @@ def fill_slots(client, tls_context, stack):
         connection.sendall(b"x")
 
 
-@pytest.mark.parametrize("connect_client", [connect_over_http, connect_over_https])
-def test_every_client_beyond_the_overflow_gets_slow_down(tmp_path, monkeypatch, connect_client):
+@pytest.mark.parametrize(
+    ("connect_client", "round_trip_seconds"),
+    [
+        (connect_over_http, ROUND_TRIP_SECONDS),
+        (connect_over_https, ROUND_TRIP_SECONDS),
+        # The first 116 handshakes keep the other connections in the backlog for over 1 s.
+        pytest.param(
+            connect_over_https,
+            1.2,
+            marks=pytest.mark.xfail(
+                raises=NoResponseError, strict=False, reason="known issue; depends on timing"
+            ),
+        ),
+    ],
+)
+def test_every_client_beyond_the_overflow_gets_slow_down(
+    tmp_path, monkeypatch, connect_client, round_trip_seconds
+):
     flags, tls_context = "", None
     if connect_client is connect_over_https:
         certificate_file, key_file = create_certificate(tmp_path)
@@ -104,6 +125,10 @@ def test_every_client_beyond_the_overflow_gets_slow_down(tmp_path, monkeypatch, 
         head = format_head(client, "GET", "absent")
         with ThreadPoolExecutor(CLIENT_COUNT) as pool:
             requests = [
-                pool.submit(connect_client(client, tls_context, head)) for _ in range(CLIENT_COUNT)
+                pool.submit(connect_client(client, tls_context, head, round_trip_seconds))
+                for _ in range(CLIENT_COUNT)
             ]
-        assert {request.result() for request in requests} - {404} == {503}
+    closed = [request for request in requests if isinstance(request.exception(), ConnectionError)]
+    assert {request.result() for request in requests if request not in closed} - {404} == {503}
+    if closed:
+        raise NoResponseError(f"{len(closed)} of {CLIENT_COUNT} connections got no response")

@@ -1,4 +1,5 @@
-"""At the connection limit, a new connection must not wait for over 2 s.
+"""At the connection limit, a new connection must be served or get SlowDown, within 2 s. Only one
+that has waited 1 s for its handshake may be closed instead, and a quarter must get an answer.
 
 The gateway has `ulimit -n 1024`, and running uploads hold all slots. RATE HTTPS clients per second
 connect for 8 s, each with a round trip of 500 ms. In the control their round trip is loopback's.
@@ -6,6 +7,7 @@ connect for 8 s, each with a round trip of 500 ms. In the control their round tr
 
 import asyncio
 import os
+import re
 import socket
 import ssl
 import tempfile
@@ -28,6 +30,9 @@ from support import wait_until
 
 RATE = int(os.environ.get("RATE", "250"))
 ROUND_TRIP_SECONDS = float(os.environ.get("ROUND_TRIP_SECONDS", "0.5"))
+CORRECT_ANSWERS = (404, "NoSuchKey"), (503, "SlowDown")
+# The kernel measures the wait of 1 s in clock ticks.
+MIN_CLOSE_SECONDS = 0.98
 
 
 async def send_request(cluster, tls_context, round_trip_seconds):
@@ -47,15 +52,29 @@ async def send_request(cluster, tls_context, round_trip_seconds):
                     raise EOFError from None
                 incoming.write(data)
 
+    response, has_handshake = b"", False
     try:
         await run_step(session.do_handshake)
+        has_handshake = True
         await asyncio.sleep(round_trip_seconds)
         session.write(encode_head(host, cluster.credentials, "GET", "/photos/absent"))
-        status = int((await run_step(session.read))[9:12])
-    except (OSError, EOFError, ValueError):
-        status = "closed"
+        while b"</Error>" not in response:
+            if not (data := await run_step(session.read)):
+                raise EOFError
+            response += data
+        status, message = int(response[9:12]), re.search(rb"<Code>(\w+)", response)[1].decode()
+        if status == 503 and b"\r\nretry-after:" not in response.lower():
+            message += " without Retry-After"
+    except (OSError, EOFError):
+        status, message = "closed", f"after {response[:12]}" if has_handshake else ""
     writer.close()
-    return Sample(start, time.monotonic() - start, status, "", 0, 0)
+    return Sample(start, time.monotonic() - start, status, message, 0, 0)
+
+
+def is_correct(sample):
+    if (sample.status, sample.message) == ("closed", ""):
+        return MIN_CLOSE_SECONDS <= sample.latency <= 2
+    return (sample.status, sample.message) in CORRECT_ANSWERS and sample.latency <= 2
 
 
 def check_case(is_control):
@@ -89,7 +108,10 @@ def check_case(is_control):
             return samples
 
         samples = asyncio.run(run_clients())
-    return max(sample.latency for sample in samples) > 2, summarize_samples(samples)
+    wrong_samples = [sample for sample in samples if not is_correct(sample)]
+    answer_count = sum(sample.status != "closed" for sample in samples)
+    is_broken = bool(wrong_samples) or answer_count < len(samples) / 4
+    return is_broken, f"{summarize_samples(samples)}; wrong: {summarize_samples(wrong_samples)}"
 
 
 run_case(check_case)
