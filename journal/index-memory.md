@@ -81,3 +81,30 @@ In another run, an index of 40 million rows filled the default's cache in 40 s, 
 
 **Snapshots filled that cache.** The archive reads each block once, as do backups and replica moves, and each block was cached. Those scans now bypass the cache.
 With that, and a budget of 768 MiB, a node with as many rows had 246 MiB after the first minute, and 433 after twelve.
+
+## Does it leak? Another 29 minutes
+
+**Undecided.** The nodes stayed within the budget, and their growth slowed, but it did not stop.
+
+The run used `cluster up --index-args=--memory-budget=384MiB` on tmpfs, and `bench --size=24 --connections=256 --delete=uniform --live-objects=100000 --retries=3`.
+All processes shared two cores of an overloaded host, so the rate varied from 60 to 2,400 PUT/s. No request failed or got a wrong answer; 5,621 PUTs were refused.
+The request retention was the default, because its minimum of an hour exceeds the run. So no request record expired. The figures are `VmRSS` in MiB.
+
+| Minute | 4 | 8 | 12 | 16 | 20 | 24 | 27 | 29 | Peak |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Million PUTs | 0.28 | 0.41 | 0.55 | 0.70 | 0.83 | 1.08 | 1.37 | 1.61 | |
+| Node 0 | 190 | 228 | 254 | 292 | 306 | 319 | 329 | 340 | 346 |
+| Node 1 | 197 | 235 | 282 | 316 | 327 | 347 | 345 | 349 | 359 |
+| Node 2 | 184 | 213 | 249 | 282 | 298 | 322 | 342 | 345 | 354 |
+
+Each 100,000 PUTs added 24 to 32 MiB from minute 4 to 12, and 3 to 6 MiB from minute 20 to 29. The feedback starts at 288 MiB.
+
+- **Against a leak.** At this budget the feedback takes 1.25 MiB from the cache for each resident MiB, which would cut the slope of a steady leak only to 44%.
+  It fell to 9-25%. The earlier run with this budget ended at 328 MiB after 1.8 million cycles. The request filters and the log's entry offsets have limits in the code.
+- **Not explained.** At 359 MiB the cache's limit is 71 MiB, and about 39 MiB are mapped files. The node exports no size of its cache or pools, so the other
+  250 MiB cannot be divided between live data and the allocator's free blocks. The rate also tripled in the last minutes, which may account for that part's growth.
+
+A run of two hours at a fixed rate, with `--request-retention-hours=1`, would decide it. A second, faster run was abandoned for lack of CPU.
+
+`ReadFile` has a limit of 4,096 tasks (`bug-archive-reads-without-task-limit.md`). That bounds their number, not their bytes: each reader has one
+request at a time, of 2 MiB or one frame, or up to 60 MiB while it searches a damaged file.
