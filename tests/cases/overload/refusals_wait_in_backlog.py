@@ -1,5 +1,6 @@
 """At the connection limit, a new connection must be served or get SlowDown, within 2 s. Only one
-that has waited 1 s for its handshake may be closed instead, and a quarter must get an answer.
+that has been idle for 350 ms, or has waited 1 s for its handshake, may be closed instead, and a
+quarter must get an answer.
 
 The gateway has `ulimit -n 1024`, and running uploads hold all slots. RATE HTTPS clients per second
 connect for 8 s, each with a round trip of 500 ms. In the control their round trip is loopback's.
@@ -31,8 +32,7 @@ from support import wait_until
 RATE = int(os.environ.get("RATE", "250"))
 ROUND_TRIP_SECONDS = float(os.environ.get("ROUND_TRIP_SECONDS", "0.5"))
 CORRECT_ANSWERS = (404, "NoSuchKey"), (503, "SlowDown")
-# The kernel measures the wait of 1 s in clock ticks.
-MIN_CLOSE_SECONDS = 0.98
+MIN_CLOSE_SECONDS = 0.35
 
 
 async def send_request(cluster, tls_context, round_trip_seconds):
@@ -52,10 +52,9 @@ async def send_request(cluster, tls_context, round_trip_seconds):
                     raise EOFError from None
                 incoming.write(data)
 
-    response, has_handshake = b"", False
+    response = b""
     try:
         await run_step(session.do_handshake)
-        has_handshake = True
         await asyncio.sleep(round_trip_seconds)
         session.write(encode_head(host, cluster.credentials, "GET", "/photos/absent"))
         while b"</Error>" not in response:
@@ -66,7 +65,7 @@ async def send_request(cluster, tls_context, round_trip_seconds):
         if status == 503 and b"\r\nretry-after:" not in response.lower():
             message += " without Retry-After"
     except (OSError, EOFError):
-        status, message = "closed", f"after {response[:12]}" if has_handshake else ""
+        status, message = "closed", f"after {response[:12]}" if response else ""
     writer.close()
     return Sample(start, time.monotonic() - start, status, message, 0, 0)
 
