@@ -20,4 +20,4 @@ Such a disk seals a group every few seconds, and each new group enters that queu
 
 **Fix left to try.** Take the two queues of requested groups first. That delays the removal of what failed PUTs left in new groups, while a pass runs.
 
-**Test.** None. The duration varies too much for a limit.
+**Test.** `tests/cases/known/reclaim_is_slow_on_full_disks.py`, an expected failure that depends on timing. It exceeded its 40 s in 5 of 5 runs, and took 16 s without the load.
