@@ -12,7 +12,8 @@ arrived first, and created one. The deletion that completes such a write only ad
 key has the record's timestamp, and that site does not send an older object. The record exists only after `--delivery-timeout`, so in a versioned bucket
 that replicates its deletions, the command that removes a current object stores one too.
 
-**Limit.** If the key had no current object when it was erased, a write that the other site begins in the state `removing` may stay, like that of any client.
+**Still open.** If the key had no current object when it was erased, a write that the other site begins in the state `removing` stays as a noncurrent version.
+A delete marker does not keep its deletion's timestamp, and refusing writes by a later time would leave the sites different. The second of those tests has the expected failure.
 
 **Cost.** One more index query for each write that a two-way site receives. In such a versioned bucket, a keyed hash and a time for each erased key,
 until the bucket is deleted. The other site counts each object that it does not send as skipped.

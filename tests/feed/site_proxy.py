@@ -44,6 +44,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
         for name, value in response.getheaders():
             is_hidden = proxy.hides_groupstore and name.lower().startswith("x-groupstore")
             is_hidden |= proxy.hides_request_ids and name.lower() == "x-amz-request-id"
+            is_hidden |= name.lower() in proxy.hidden_headers
             if not is_hidden and name.lower() not in ("transfer-encoding", "content-length"):
                 self.send_header(name, proxy.rewrite_header(name.lower(), value))
         is_head = request.method == "HEAD"
@@ -75,6 +76,8 @@ class SiteProxy(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.hides_groupstore = hides_groupstore
         self.hides_request_ids = False
+        # In lower case.
+        self.hidden_headers = set()
         self.is_partitioned = False
         self.held_method = None
         self.held_request = None

@@ -1,11 +1,14 @@
 """`admin erase` beside webhooks and watchers, and the receipts of repeated erasures."""
 
+import contextlib
+
 import pytest
 from watch_command import start_watch
 from webhook_receiver import WebhookReceiver, get_key, set_rules
 
 from cluster_health import wait_until_healthy
 from file_search import create_marker, list_files_with
+from local_cluster import wait_until
 from s3_clients import set_versioning
 
 EVENTS = "s3:ObjectCreated:*", "s3:ObjectRemoved:*"
@@ -73,6 +76,32 @@ def test_only_the_dead_letters_of_erased_keys_go_and_a_refused_notice_becomes_on
     cluster.wait_until_caught_up(bucket)
     assert list(map(get_key, receiver.list_records())) == ["dave/photo"]
     assert list_notices(receiver) == {"groupstore:Erasure"}
+
+
+class DroppedEventError(AssertionError):
+    """The known issue itself, and no failure of a test's set-up."""
+
+
+@pytest.mark.xfail(raises=DroppedEventError, strict=False, reason="known issue")
+def test_a_dead_letter_of_an_erased_key_gets_the_delivery_timeout(
+    cluster, client, bucket, receiver
+):
+    receiver.status = 500
+    client.put_object(Bucket=bucket, Key="alice/photo")
+    client.delete_object(Bucket=bucket, Key="alice/photo")
+    cluster.wait_for_feed(bucket, lambda x: x["dead_letter_count"] and not x["lag_seconds"])
+    options = ["--delivery-timeout=1h", "--no-wait"]
+    erasure_id = cluster.read_json("admin", "erase", f"{bucket}/alice/", *options)["id"]
+    # An erasure that waits for the receiver stays in that state.
+    with contextlib.suppress(TimeoutError):
+        wait_until(
+            lambda: cluster.read_json("admin", "get-erasure", erasure_id)["state"] != "removing", 60
+        )
+    receiver.status = 200
+    cluster.run("admin", "retry-dead-letters", bucket, "--target", receiver.name).check_returncode()
+    cluster.wait_until_caught_up(bucket)
+    if not receiver.list_records():
+        raise DroppedEventError("the erasure removed the events before delivery_timeout=1h")
 
 
 def test_a_watch_cursor_continues_with_the_other_keys(cluster, client, bucket):

@@ -173,9 +173,21 @@ def test_a_key_with_an_empty_segment_changes_no_other_behind_a_proxy(cluster, mi
         assert bodies == dict.fromkeys(["a/foreign", "copy"], b"original")
 
 
-def test_a_deletion_outlasts_a_minio_that_lacks_its_bucket(cluster, minio, tmp_path):
+class DroppedDeletionError(AssertionError):
+    """The known issue itself, and no failure of a test's set-up."""
+
+
+KNOWN_ISSUE = pytest.mark.xfail(raises=DroppedDeletionError, strict=True, reason="known issue")
+
+
+@pytest.mark.parametrize("hides_error_code", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+def test_a_deletion_outlasts_a_minio_that_lacks_its_bucket(
+    cluster, minio, tmp_path, hides_error_code
+):
     with replicate_through_proxy(cluster, minio) as (replication, proxy):
         bucket = replication.bucket
+        # Other stores do not send it.
+        proxy.hidden_headers = {"x-minio-error-code"} if hides_error_code else set()
         replication.put_object("photo")
         replication.wait_until_caught_up()
         # MinIO answers like this after a start without its volume.
@@ -184,4 +196,6 @@ def test_a_deletion_outlasts_a_minio_that_lacks_its_bucket(cluster, minio, tmp_p
             replication.delete_object("photo")
             cluster.wait_for_feed(bucket, lambda x: x["is_caught_up"] or x["error"])
             proxy.upstream = minio.address
-        assert replication.check_convergence() == {}
+        replication.wait_until_caught_up()
+        if keys := list_keys(replication.destination_client, bucket):
+            raise DroppedDeletionError(f"the target still has {keys=}")

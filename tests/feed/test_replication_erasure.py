@@ -10,7 +10,7 @@ from site_proxy import Refusal, SiteProxy
 
 from file_search import create_marker, list_files_with
 from local_cluster import wait_until
-from s3_clients import list_keys, set_versioning
+from s3_clients import list_keys, list_versions, set_versioning
 
 # A shard's replication leaves further changes in the feed.
 MAX_TASK_COUNT = 256
@@ -198,6 +198,31 @@ def test_keep_deleted_ends_the_sweeps_for_an_erased_key(source, secondary):
         assert list_keys(replication.destination_client, replication.bucket) == ["alice/photo"]
 
 
+class ReturnedVersionError(AssertionError):
+    """An erased object is a noncurrent version."""
+
+
+class RepeatedFenceError(AssertionError):
+    """The known issue itself, and no failure of a test's set-up."""
+
+
+@pytest.mark.xfail(raises=RepeatedFenceError, strict=True, reason="known issue")
+def test_an_erasure_does_not_restart_the_other_keys_of_a_backlog(source, secondary):
+    with replicate_through_proxy(source, secondary) as (replication, proxy):
+        replication.wait_until_caught_up()
+        proxy.is_partitioned = True
+        for key in ["alice/photo", *(f"dave/{number}" for number in range(20))]:
+            replication.put_object(key)
+        source.wait_for_feed(replication.bucket, lambda feed: feed["error"])
+        erase_prefix(replication, "alice/")
+        proxy.is_partitioned = False
+        assert len(replication.check_convergence()) == 20
+        # A fence is a DELETE.
+        requests = proxy.forwarded_requests
+        if fence_count := sum(method == "DELETE" and "dave" in path for method, path in requests):
+            raise RepeatedFenceError(f"{fence_count=} for writes that were never sent")
+
+
 def start_versioned_outage(sites):
     forward = sites.forward
     set_versioning(forward.source_client, forward.bucket, "Enabled")
@@ -217,7 +242,8 @@ def check_versions_after_outage(sites):
     sites.forward_proxy.is_partitioned = False
     assert sites.check_convergence() == {"alice/later": b"later"}
     versions = forward.source_client.list_object_versions(Bucket=forward.bucket)["Versions"]
-    assert [(x["Key"], x["Size"]) for x in versions] == [("alice/later", len(b"later"))]
+    if [(x["Key"], x["Size"]) for x in versions] != [("alice/later", len(b"later"))]:
+        raise ReturnedVersionError(f"{versions=}")
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -230,10 +256,19 @@ def test_the_other_sites_earlier_change_leaves_no_version_of_an_erased_key(sites
     check_versions_after_outage(sites)
 
 
-def test_the_other_sites_earlier_change_leaves_no_version_while_the_erasure_waits(sites):
+KNOWN_ISSUE = pytest.mark.xfail(raises=ReturnedVersionError, strict=True, reason="known issue")
+
+
+@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+def test_the_other_sites_earlier_change_leaves_no_version_while_the_erasure_waits(
+    sites, is_deleted
+):
     forward = sites.forward
     start_versioned_outage(sites)
+    if is_deleted:
+        for key in ["alice/tagged", "alice/overwritten"]:
+            forward.delete_object(key)
     options = ["--delivery-timeout=1h", "--no-wait"]
     forward.source.read_json("admin", "erase", f"{forward.bucket}/alice/", *options)
-    wait_until(lambda: list_keys(forward.source_client, forward.bucket) == [])
+    wait_until(lambda: not list_versions(forward.source_client, forward.bucket))
     check_versions_after_outage(sites)
