@@ -50,7 +50,10 @@ fn parse_pattern(pattern: &str) -> Vec<Token> {
         '?' => Token::AnyCharacter,
         _ => Token::Literal(character),
     };
-    pattern.chars().map(parse_token).collect()
+    let mut tokens = Vec::from_iter(pattern.chars().map(parse_token));
+    // Without runs of `*`, a state is at most twice as long as the one whose steps paid for it.
+    tokens.dedup_by(|next, previous| *next == Token::AnyText && *previous == Token::AnyText);
+    tokens
 }
 
 /// Returns `None` if patterns cannot express `condition`.
