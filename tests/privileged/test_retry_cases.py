@@ -1,6 +1,6 @@
 """Runs the cases of retries, copies and S3 responses."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -10,7 +10,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("api/key_rotation_retry_gets_400", 22),
     Case("history/copy_retry_source_version", 4),
     Case("history/lifecycle_blocked_by_nul_key", 8),
-    Case("known/restored_rule_is_not_scanned", 35, TIMING_BUG),
+    Case("known/restored_rule_is_not_scanned", 15),
     Case("known/forked_sdk_write_not_applied", 6),
     Case("known/forked_sdk_write_not_applied", 10, flags="--control"),
     Case("clients/crt_retry_applied_twice", 13),

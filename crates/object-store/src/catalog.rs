@@ -112,6 +112,14 @@ impl Catalog {
         Ok(self.fetch_entry(context, &self.buckets, name.into()).await?.filter(is_present))
     }
 
+    /// Linearizable. Returns the rows that have changed since the catalog had `after_version`.
+    pub(crate) async fn list_changes(
+        &self,
+        after_version: u64,
+    ) -> Result<RecentChanges, GatewayError> {
+        self.run_query(&RequestContext::start_now(), Query::ListChanges { after_version }).await
+    }
+
     pub async fn find_key(
         &self,
         context: &RequestContext,
@@ -183,8 +191,7 @@ impl Catalog {
         let start = Instant::now();
         let versions = [self.keys.find_min_version(), self.buckets.find_min_version()];
         let after_version = versions.into_iter().flatten().min().unwrap_or(u64::MAX);
-        let query = Query::ListChanges { after_version };
-        let changes: RecentChanges = self.run_query(&RequestContext::start_now(), query).await?;
+        let changes = self.list_changes(after_version).await?;
         self.apply_changes(&changes, Some(start));
         self.refresh_entries(&self.keys, changes.version).await?;
         self.refresh_entries(&self.buckets, changes.version).await

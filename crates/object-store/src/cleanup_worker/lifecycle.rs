@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use groupstore_consensus::protocol::GetStatus;
-use groupstore_controller::catalog::{Bucket, DAY_MS, Expiration, LifecycleRule};
+use groupstore_controller::catalog::{Bucket, DAY_MS, Expiration, LifecycleRule, RowName};
 use groupstore_controller::{ClusterMap, Role};
 use groupstore_index::expiry::{ExpiredQuery, ExpiryCursor, ExpiryRule, ExpiryTarget};
 use groupstore_index::protocol::{Command, ListQuery, Rejection};
@@ -30,14 +30,16 @@ pub struct LifecycleScanner<'a> {
     objects: &'a ObjectStore,
     catalog: &'a Catalog,
     latest_passes: BTreeMap<BucketId, Pass>,
+    /// No bucket of `latest_passes` has changed between its pass and this version.
+    catalog_version: u64,
 }
 
 impl<'a> LifecycleScanner<'a> {
     pub fn new(objects: &'a ObjectStore, catalog: &'a Catalog) -> Self {
-        Self { objects, catalog, latest_passes: BTreeMap::new() }
+        Self { objects, catalog, latest_passes: BTreeMap::new(), catalog_version: 0 }
     }
 
-    /// Scans a bucket once per UTC day, and whenever its rules change.
+    /// Scans a bucket once per UTC day, and whenever its rules or other settings change.
     pub async fn scan_buckets(&mut self, map: &ClusterMap) -> Result<(), GatewayError> {
         let mut buckets = self.catalog.list_buckets(&RequestContext::start_now()).await?;
         buckets.retain(|bucket| bucket.has_lifecycle_rules);
@@ -45,6 +47,15 @@ impl<'a> LifecycleScanner<'a> {
         if buckets.is_empty() {
             return Ok(());
         }
+        // Rules that were removed and restored since the previous call have the same digest.
+        let changes = self.catalog.list_changes(self.catalog_version).await?;
+        for bucket in &buckets {
+            let row = RowName::Bucket(bucket.name.clone());
+            if !changes.is_row_current(&row, self.catalog_version) {
+                self.latest_passes.remove(&bucket.id);
+            }
+        }
+        self.catalog_version = changes.version;
         let Some(now_unix_ms) = self.fetch_confirmed_time(map).await else {
             tracing::warn!("lifecycle rules wait, because too few index nodes answer");
             return Ok(());
