@@ -20,3 +20,5 @@ until the bucket is deleted. The other site counts each object that it does not 
 
 **Test.** `test_an_erasure_wins_over_the_earlier_changes_of_the_other_site` and the two `test_the_other_sites_earlier_change_leaves_no_version` tests,
 in `tests/feed/test_replication_erasure.py`.
+
+**Review** of the tests that replaced the expected failure, by a model that did not write them: stricter. They keep its change of tags, and compare the exact list of versions.

@@ -134,8 +134,11 @@ def test_an_erasure_does_not_wait_for_a_versioned_store_that_has_no_parent(clust
         assert not has_hidden_key(replication)
 
 
-def test_an_erasure_waits_for_the_late_write_of_a_hidden_key(cluster, minio):
+@pytest.mark.parametrize("is_versioned", [False, True])
+def test_an_erasure_waits_for_the_late_write_of_a_hidden_key(cluster, minio, is_versioned):
     with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        if is_versioned:
+            set_versioning(replication.destination_client, replication.bucket, "Enabled")
         replication.put_object("photo/1")
         replication.wait_until_caught_up()
         proxy.hold_next("PUT")
