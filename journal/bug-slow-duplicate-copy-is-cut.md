@@ -14,6 +14,7 @@ rewritten with the same bytes thus gives 409. One that was replaced during the f
 
 **Cost.** One query for a slow duplicate in a bucket without versioning.
 
-**Test.** `tests/cases/known/slow_duplicate_copy_is_cut.py`.
+**Tests.** `tests/cases/known/slow_duplicate_copy_is_cut.py`. Expected to fail: `slow_duplicate_of_rolled_back_source.py`, in which an independent tester, a model,
+made an older version of the same size current again. No fix was tried.
 
 **Review** of the changed case, by a model that did not change it: it keeps the original retry, for which a cut response still fails, and adds eight. It now repeats a request after a 503.

@@ -1,6 +1,6 @@
 """Runs the cases of retries, copies and S3 responses."""
 
-from case_runner import Case, parametrize_cases, run_case
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -24,6 +24,7 @@ from case_runner import Case, parametrize_cases, run_case
     Case("history/completion_outcome_not_recorded", 4),
     Case("clients/conditional_marker_delete", 6),
     Case("known/slow_duplicate_copy_is_cut", 40),
+    Case("known/slow_duplicate_of_rolled_back_source", 20, TIMING_BUG),
     Case("known/slow_copy_lacks_version_id", 35),
     Case("history/upload_listing_with_nul_key", 22),
     Case("clients/small_wrong_answers", 5),

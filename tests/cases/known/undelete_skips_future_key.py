@@ -1,5 +1,5 @@
-"""With one index replica, one of two gateways has a clock that is 10 min fast. Keys are written through
-it, and after the time T deleted through the other. All index nodes' clocks are correct.
+"""With one index replica, one of two gateways has a clock that is 10 min fast. Keys are written
+through it, and after the time T deleted through the other. All index nodes' clocks are correct.
 
 Expected: `undelete --at T` restores them, or counts them as uncertain and exits with 1. The keys of
 `overwritten` had an older version, those of `recreated` a delete marker, and those of `created`
