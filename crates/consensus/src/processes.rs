@@ -5,7 +5,7 @@
 //!
 //! Invariant: a node has fenced the earlier process before it answers the later one's nonce or
 //! stores its barrier. It either receives a frame of the later process, or the leader's fenced
-//! process IDs, which every frame carries while a peer of the leader is rejoining.
+//! process IDs, which every frame carries while its sender or a peer of it is rejoining.
 
 use std::collections::BTreeMap;
 use std::io;

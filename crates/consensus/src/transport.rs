@@ -110,13 +110,16 @@ impl Transport {
         client: Client,
         local: Peer,
         addresses: AddressBook,
-        processes: ProcessTable,
+        mut processes: ProcessTable,
         max_queued_bytes: usize,
     ) -> Self {
         let epoch = Epoch(u64::from_le_bytes(client.environment().generate_bytes()));
+        let process_id = ProcessId(epoch.0.to_le_bytes());
+        // Fences the directory's previous process, which the peers may have been unable to save.
+        processes.admit_process(local.node_id, process_id).expect("process_id is new and random");
         Self {
             heartbeat: NodeHeartbeat { epoch, is_rejoining: true },
-            process_id: ProcessId(epoch.0.to_le_bytes()),
+            process_id,
             links: Links::default(),
             processes,
             clock: ClusterClock::default(),
@@ -257,7 +260,7 @@ impl Transport {
             data_frame_count += u32::from(is_data);
             self.frame_counter.inc();
             let mut batch = self.create_batch(recipient_id);
-            if self.has_rejoining_peer || !known_peers.is_empty() {
+            if self.heartbeat.is_rejoining || self.has_rejoining_peer || !known_peers.is_empty() {
                 let is_known = |node_id| self.is_known_node(node_id);
                 batch.fenced_processes = self.processes.list_fenced_processes(is_known);
                 batch.clock_readings = self.clock.list_readings().collect();
