@@ -25,6 +25,7 @@ goes on, and the key stays at the target, which the receipt names. A sweep that 
 **Test.** `test_an_erasure_waits_for_a_key_that_a_remaining_object_hides` and `test_an_erasure_reaches_unlisted_keys_and_stores_no_name_again`,
 in `tests/feed/test_minio_late_writes.py`. `test_an_erasure_reaches_a_key_that_a_delete_marker_hides` and
 `test_an_erasure_waits_for_the_late_write_of_a_hidden_key`, in `tests/feed/test_minio_erasure.py`.
+The simulation's `an_erasure_waits_for_a_target_that_has_not_answered_since_the_upgrade` fails if `may_be_other_store` ignores `needs_loss_audit`.
 
 **Review** of the two tests that replaced the expected failure, by a model that did not write them. The one of the late write had lost its versioned target, and now runs with and without.
 It no longer requires the state `erased`, which follows about 21 minutes later.

@@ -15,3 +15,4 @@ stores it is a listing of this site, with a HEAD for each versioned key. A delet
 lost in a gap before it ended looks the same, so that copy stays, counts as skipped, and needs `--prune`. Checkpoints start with `ff ff 06` afterward.
 
 **Test.** `a_scan_keeps_the_copies_of_objects_that_format_4_removed_without_a_record` in `crates/simulation/src/replication_tests.rs`.
+If `has_unrecorded_loss` always returns `false`, it fails with "has lost its last copy".
