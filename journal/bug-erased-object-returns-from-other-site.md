@@ -9,10 +9,13 @@ both sites served them again. After a first fix, a versioned bucket still kept t
 arrived first, and created one. The deletion that completes such a write only adds a delete marker.
 
 **Fix.** A row that came from the target is compared with that record too, and then handled as after a deletion. The answer to a site's HEAD of an absent
-key has the record's timestamp, and that site does not send an older object. The record exists only after `--delivery-timeout`, so in a versioned bucket
+key has the record's timestamp, and that site does not send an older object that the erasing site already had. The record exists only after `--delivery-timeout`, so in a versioned bucket
 that replicates its deletions, the command that removes a current object stores one too.
 
-**Still open.** If the key had no current object when it was erased, a write that the other site begins in the state `removing` stays as a noncurrent version.
+**Regression.** The first version withheld every older write. Another tester showed that this drops a write which follows the erasure at a site with a slower clock,
+if the erasure's deletion found the key absent there. `test_a_write_after_an_erasure_with_a_later_timestamp_is_replicated` shows that.
+
+**Still open.** So the other site's earlier overwrite still becomes a noncurrent version, which has an expected failure. If the key had no current object when it was erased, a change of tags that the other site begins in the state `removing` stays as a noncurrent version.
 A delete marker does not keep its deletion's timestamp, and refusing writes by a later time would leave the sites different. The second of those tests has the expected failure.
 
 **Cost.** One more index query for each write that a two-way site receives. In such a versioned bucket, a keyed hash and a time for each erased key,

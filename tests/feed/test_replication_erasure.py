@@ -226,12 +226,13 @@ def test_an_erasure_does_not_restart_the_other_keys_of_a_backlog(source, seconda
 def start_versioned_outage(sites):
     forward = sites.forward
     set_versioning(forward.source_client, forward.bucket, "Enabled")
-    for key in ["alice/tagged", "alice/overwritten", "alice/later"]:
+    for key in ["alice/sent", "alice/later"]:
         forward.put_object(key, b"erased")
+    sites.backward.put_object("alice/received", b"erased")
     sites.check_convergence()
     sites.forward_proxy.is_partitioned = sites.backward_proxy.is_partitioned = True
-    sites.backward.set_tag("alice/tagged", "new")
-    sites.backward.put_object("alice/overwritten", b"edited")
+    for key in ["alice/sent", "alice/received"]:
+        sites.backward.set_tag(key, "new")
 
 
 def check_versions_after_outage(sites):
@@ -250,7 +251,7 @@ def check_versions_after_outage(sites):
 def test_the_other_sites_earlier_change_leaves_no_version_of_an_erased_key(sites, is_deleted):
     start_versioned_outage(sites)
     if is_deleted:
-        for key in ["alice/tagged", "alice/overwritten"]:
+        for key in ["alice/sent", "alice/received"]:
             sites.forward.delete_object(key)
     erase_prefix(sites.forward, "alice/")
     check_versions_after_outage(sites)
@@ -266,9 +267,38 @@ def test_the_other_sites_earlier_change_leaves_no_version_while_the_erasure_wait
     forward = sites.forward
     start_versioned_outage(sites)
     if is_deleted:
-        for key in ["alice/tagged", "alice/overwritten"]:
+        for key in ["alice/sent", "alice/received"]:
             forward.delete_object(key)
     options = ["--delivery-timeout=1h", "--no-wait"]
     forward.source.read_json("admin", "erase", f"{forward.bucket}/alice/", *options)
     wait_until(lambda: not list_versions(forward.source_client, forward.bucket))
     check_versions_after_outage(sites)
+
+
+@KNOWN_ISSUE
+def test_the_other_sites_earlier_write_leaves_no_version_of_an_erased_key(sites):
+    start_versioned_outage(sites)
+    sites.backward.put_object("alice/sent", b"edited")
+    erase_prefix(sites.forward, "alice/")
+    check_versions_after_outage(sites)
+
+
+def test_a_write_after_an_erasure_with_a_later_timestamp_is_replicated(sites):
+    forward, backward = sites.forward, sites.backward
+    set_versioning(forward.source_client, forward.bucket, "Enabled")
+    sites.forward_proxy.is_partitioned = True
+    # A third site with a fast clock gives the erasure its timestamp.
+    origin = f"{1:016x}:{int(time.time() + 1800) * 1000}"
+    client = forward.source.create_client()
+    client.meta.events.register(
+        "before-sign.s3.PutObject",
+        lambda request, **_: request.headers.add_header("x-groupstore-origin", origin),
+    )
+    client.put_object(Bucket=forward.bucket, Key="alice/photo", Body=b"erased")
+    options = ["--delivery-timeout=1h", "--no-wait"]
+    forward.source.read_json("admin", "erase", f"{forward.bucket}/alice/", *options)
+    wait_until(lambda: not list_versions(client, forward.bucket))
+    sites.forward_proxy.is_partitioned = False
+    assert sites.check_convergence() == {}
+    backward.put_object("alice/photo", b"later")
+    assert sites.check_convergence() == {"alice/photo": b"later"}

@@ -101,9 +101,13 @@ impl KeyState<'_> {
         let has_customer_key = row.value.customer_key_check.is_some();
         let Some(remote) = &self.remote.object else {
             let is_changed_here = self.cause.has_change() && !self.is_target(origins.tags);
+            // Any other write may have followed the erasure, and have a lower timestamp all the same.
+            let was_at_target = self.is_target(origins.content)
+                || self.cause.tags_unix_ms > 0 && self.cause.content_unix_ms == 0;
             return if has_customer_key {
                 Plan::Skip(CUSTOMER_KEY_REASON)
-            } else if self.remote.erased_unix_ms > Some(timestamps.content_unix_ms) {
+            } else if was_at_target && self.remote.erased_unix_ms > Some(timestamps.content_unix_ms)
+            {
                 // The erasure's deletion would follow the copy, but leave it as a noncurrent version.
                 Plan::Skip(ERASED_REASON)
             } else if self.is_target(origins.content)
