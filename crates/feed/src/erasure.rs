@@ -120,7 +120,7 @@ impl KeyDimensions {
         Self { byte_count: key.len(), slash_count: key.matches('/').count() }
     }
 
-    /// Has a record in the sweeping shard once such a key was replicated to a versioned store other
+    /// Has a record in a shard once such a key of it was replicated to a versioned store other
     /// than a groupstore. Its versions stay there after its deletion, and hide the keys below it.
     pub fn compute_digest(self, index: &IndexClient, subscription: &Subscription) -> KeyDigest {
         let object = ObjectKey { bucket_id: subscription.bucket_id, key: String::new() };
@@ -486,9 +486,11 @@ impl ShardErasure<'_> {
         let dimensions = BTreeSet::from_iter(parents.iter().map(|x| KeyDimensions::from_key(x)));
         let digests = dimensions.iter().map(|x| x.compute_digest(&client.index, subscription));
         for digests in Vec::from_iter(digests).chunks(MAX_RECORDS_PER_COMMAND) {
-            let query = GetErasedKey { bucket_id, digests: digests.into() };
-            if client.index.query(SWEEP_SHARD_ID, query, client.compute_deadline()).await?.is_some()
-            {
+            let queries = client.index.list_shards().map(|shard_id| {
+                let query = GetErasedKey { bucket_id, digests: digests.into() };
+                client.index.query(shard_id, query, client.compute_deadline())
+            });
+            if try_join_all(queries).await?.iter().any(Option::is_some) {
                 return Ok(true);
             }
         }

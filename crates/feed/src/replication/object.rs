@@ -18,13 +18,12 @@ use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
 use groupstore_index::rows::{ObjectRow, VersionSummary};
 use groupstore_object_store::{ObjectStore, create_deadline};
 use groupstore_runtime::metrics::get_event_counter;
-use groupstore_types::ObjectKey;
 use groupstore_types::object::{ReplicaOrigin, Timestamps};
+use groupstore_types::{ObjectKey, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
-use super::SWEEP_SHARD_ID;
 use super::cause::{Cause, Trigger};
 use super::loss_audit::UNRECORDED_LOSS_REASON;
 use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, UNREPLICABLE_REASON, is_echo};
@@ -92,7 +91,7 @@ pub struct Replication {
     target_site_id: Mutex<Option<Option<u64>>>,
     /// The latest answer of [`Site::fetch_replication_start`], and its time.
     target_start: Mutex<Option<(Instant, Option<u64>)>>,
-    recorded_dimensions: Mutex<BTreeSet<KeyDimensions>>,
+    recorded_dimensions: Mutex<BTreeSet<(ShardId, KeyDimensions)>>,
     pub(super) limiter: Arc<TargetLimiter>,
 }
 
@@ -447,16 +446,17 @@ impl Replication {
             local: &local,
             remote: &remote,
         };
+        let shard_id = self.objects.index().find_shard(&object);
         let result = self.execute_plan(attempt, object, &state, progress).await?;
         if target_site_id.is_none() && self.site.has_versions() {
-            self.record_dimensions(KeyDimensions::from_key(key)).await;
+            self.record_dimensions(shard_id, KeyDimensions::from_key(key)).await;
         }
         Ok(result)
     }
 
     /// Is retried without a limit, because a failure would discard the result of a finished write.
-    async fn record_dimensions(&self, dimensions: KeyDimensions) {
-        if self.recorded_dimensions.lock().contains(&dimensions) {
+    async fn record_dimensions(&self, shard_id: ShardId, dimensions: KeyDimensions) {
+        if self.recorded_dimensions.lock().contains(&(shard_id, dimensions)) {
             return;
         }
         let index = self.objects.index();
@@ -464,7 +464,7 @@ impl Replication {
         let attempt = |deadline| {
             let keys = vec![ErasedKey { digest, deleted_unix_ms: 0 }];
             let action = Action::RetainErasedKeys { keys };
-            run_action(index, SWEEP_SHARD_ID, self.subscription.bucket_id, action, deadline)
+            run_action(index, shard_id, self.subscription.bucket_id, action, deadline)
         };
         // The action is never rejected.
         _ = retry_index_call(attempt).await;
@@ -472,7 +472,7 @@ impl Replication {
         if recorded.len() >= MAX_CACHED_DIMENSION_COUNT {
             recorded.clear();
         }
-        recorded.insert(dimensions);
+        recorded.insert((shard_id, dimensions));
     }
 
     async fn execute_plan<'a>(
