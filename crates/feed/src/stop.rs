@@ -7,10 +7,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_consensus::ExecuteError;
 use groupstore_index::feed::{Action, Checkpoint, Cursor, GetCheckpoint, SavedConsumer};
 use groupstore_types::ShardId;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::consumer::run_action;
 use crate::replication::State;
+use crate::worker::RESTART_DELAY;
 use crate::{Site, Subscription, SubscriptionError, Subscriptions, TargetResult, retry_request};
 
 const MAX_CONCURRENT_FENCES: usize = 64;
@@ -30,11 +31,13 @@ impl Subscriptions {
         subscription: &Subscription,
         site: &dyn Site,
     ) -> Result<bool, SubscriptionError> {
+        let restart_time = Instant::now() + RESTART_DELAY;
         let states = self.index.list_shards().map(|id| self.take_state(subscription, id));
         let states = join_all(states).await;
         // It takes effect even if it fails in a shard, so the other shards' writes are still fenced.
         let removal = self.remove_subscription(subscription).await;
-        let has_unknown_shard = states.iter().any(Result::is_err);
+        // An owner that has restarted may have sent writes that `states` lacks.
+        let has_unknown_shard = states.iter().any(Result::is_err) || Instant::now() >= restart_time;
         let states = Vec::from_iter(states.into_iter().flatten().flatten());
         let has_rechecks = states.iter().any(State::has_rechecks);
         let mut writes = Vec::new();

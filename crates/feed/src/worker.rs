@@ -35,7 +35,7 @@ const SETTINGS_INTERVAL: Duration = Duration::from_millis(250);
 /// Adds up to this much to the delay of an event, and lets that many changes share a request.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
-const RESTART_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const RESTART_DELAY: Duration = Duration::from_millis(500);
 /// Applies while a shard's disks are nearly full, so that a slow consumer does not stop uploads.
 const LOW_SPACE_RETENTION: Duration = Duration::from_secs(60);
 /// How often a feed whose consumers do not advance is searched for entries beyond the retention.
