@@ -12,11 +12,12 @@ resumed during a partition, both sides acknowledged PUTs, and 64 were lost.
 The table was still only in memory. So 62 and 64 PUTs were lost when all peers restarted at once, or restarted before the copy did and never
 learned the paused process's ID. Each node now saves its table in the file `processes`.
 
-**Limit.** Frames do not wait for that file, or full disks would block every restart. If it cannot be written or is rolled back on every peer
-before they all restart, the paused process is unknown again. With `--unsaved`, the case makes those writes fail, and lost 3 to 42 acknowledged
-PUTs in 13 of 13 runs. It is expected to fail. Not tried: a node could also save its own process ID, so that a copy fences its predecessor. That
-would not help if its own disk is full too.
+If no peer could write that file, 3 to 42 PUTs were still lost, in 13 of 13 runs. Each node now saves its own process ID too, so a copy of its directory
+fences its predecessor itself, and sends that in every frame while it rejoins. That case then passed 6 of 6 runs.
 
-**Cost.** Up to about 600 bytes per index node in each frame while a peer rejoins, and two syncs on each peer when an index node starts.
+**Limit.** Frames do not wait for that file, or full disks would block every restart. If it cannot be written or is rolled back on the node and on every peer
+before those all restart, the paused process is unknown again. `--unsaved --own-disk` shows that, and is expected to fail.
 
-**Test.** `tests/cases/consensus/fence_forgotten_after_restarts.py`, also with `--together` and `--before-copy`.
+**Cost.** Up to about 600 bytes per index node in each frame while a peer rejoins, and two syncs on an index node and on each peer when it starts.
+
+**Test.** `tests/cases/consensus/fence_forgotten_after_restarts.py`, also with `--together`, `--before-copy` and `--unsaved`.

@@ -6,7 +6,8 @@ gateway-0} and {the copy, index-1, gateway-1}. --control omits the two restarts.
 all three restart at once, and with --before-copy the two restart before the copy starts.
 
 --unsaved implies --before-copy. Before its pause, index-0 restarts while its peers cannot write
-their file `processes`, as on a full disk. With --control they can.
+their file `processes`, as on a full disk. With --control they can. With --own-disk as well,
+index-0 cannot write its own.
 """
 
 import shutil
@@ -45,7 +46,8 @@ def check_fence(is_control):
             cluster.send_requests("PUT", ["/photos/first"], b"x", gateway_index)
         if IS_UNSAVED:
             # A directory at the path of the temporary file makes each write fail.
-            for node in () if is_control else (second, third):
+            unsaved_nodes = [second, third, *([original] if "--own-disk" in sys.argv else [])]
+            for node in () if is_control else unsaved_nodes:
                 (node.directory / "processes.tmp").mkdir()
             restart_in_turn([original])
             wait_until(cluster.is_healthy)
