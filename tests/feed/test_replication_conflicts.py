@@ -1,6 +1,7 @@
 """Deletions reach objects that the replication did not write, and crossing changes converge."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from feed_cluster import FeedCluster
@@ -8,7 +9,7 @@ from replicated_bucket import Replication
 from site_proxy import SiteProxy
 
 from local_cluster import create_certificate, wait_until
-from s3_clients import list_keys, set_versioning
+from s3_clients import list_keys, list_versions, set_versioning
 
 
 def expire_all_objects(replication):
@@ -176,3 +177,26 @@ def test_a_deletion_that_is_on_its_way_counts_as_no_skipped_object(sites):
     sites.backward_proxy.is_partitioned = False
     assert sites.check_convergence() == {}
     assert forward.wait_until_caught_up()["skipped_count"] == 0
+
+
+class EarlierWriteError(AssertionError):
+    """The known issue itself, and no failure of a test's set-up."""
+
+
+# It does not show if the machine needs over 1 ms for each deletion.
+@pytest.mark.xfail(raises=EarlierWriteError, strict=False, reason="known issue")
+def test_the_later_write_wins_after_the_deletion_of_many_versions(sites):
+    forward, backward = sites.forward, sites.backward
+    client, bucket = forward.source_client, forward.bucket
+    set_versioning(client, bucket, "Enabled")
+    sites.forward_proxy.is_partitioned = sites.backward_proxy.is_partitioned = True
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(forward.put_object, ["photo"] * 600))
+    versions = [{"Key": key, "VersionId": value} for key, value in list_versions(client, bucket)]
+    client.delete_objects(Bucket=bucket, Delete={"Objects": versions, "Quiet": True})
+    forward.put_object("photo", b"earlier")
+    time.sleep(0.05)
+    backward.put_object("photo", b"later")
+    sites.forward_proxy.is_partitioned = sites.backward_proxy.is_partitioned = False
+    if (bodies := sites.check_convergence()) != {"photo": b"later"}:
+        raise EarlierWriteError(f"both sites have {bodies=}")
