@@ -1,4 +1,4 @@
-# Soon after `recover-quorum`, a restore could still lose all new writes
+# Soon after `recover-quorum`, a restore could still lose all new writes (partly fixed)
 
 **Found by** a tester, a model, in the fix that archives a recovery's changes before its snapshot is complete.
 
@@ -15,8 +15,12 @@ index node, also without a recovery. A node answers only if it has applied an en
 Finding that end by reading whole files was tried: on slow disks, the archive's writes timed out behind those reads (3 of 3 runs lost over 13 s), so only one copy's last frame is read.
 Keeping the leadership on the survivor was rejected: it covers only the transfers for balance, and not those after a failure or for a slow leader.
 
-**Not covered.** A restore cannot see that an archive lags, as when its writes time out. Only `status` shows that. Changes that no running node has in memory still need the snapshot. A restore says so.
+**Not covered.** On a loaded machine, 3 of 12 runs still lost about 15 s, and the restore called the archive complete. The storage nodes had not listed their files in time, so little or
+nothing was archived. A recovery restarts them, and each first checkpoints its archive journal, one entry at a time. In 2 of 2 measured runs, a segment of 14 MB was still there after 18 s at 5 MB/s.
+Merging adjacent entries into one write should shorten that, but its effect is not measured. A restore cannot see changes that were never written. Only `status` shows the lag. `archive_stops_during_first_snapshot --quorum` also lost over 10 s in 2 of 8 runs.
+
+Changes that no running node has in memory still need the snapshot. A restore says so.
 
 **Cost.** Two requests between index nodes. A leader waits up to 1 s for a node that hangs, after a recovery and before it leaves a gap.
 
-**Test.** The case `recovery/new_replica_breaks_archive_link`. It is still marked as expected to fail, because only 3 runs have confirmed the fix, one of them with `--control`.
+**Test.** The case `recovery/new_replica_breaks_archive_link`. It is still marked as expected to fail.
