@@ -30,6 +30,8 @@ use crate::placement::WRITE_TIMEOUT;
 
 /// A longer append gains little from a shared sync, and would be written three times.
 pub const MAX_ENTRY_BYTES: usize = 256 << 10;
+/// A checkpoint merges the entries that start in one aligned range of this length.
+const MERGED_WRITE_BYTES: u64 = 1 << 20;
 /// A segment is closed at this length, or once half of it is erased and no other is closed.
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 /// With this many closed segments, changes wait for a checkpoint, and fail if it does.
@@ -145,6 +147,26 @@ async fn rewrite_bytes(file: &dyn DiskFile, offset: u64, bytes: Bytes) -> io::Re
     }
 }
 
+/// Merges adjacent entries of one file into one write. On a busy disk each write waits in its queue, and
+/// a node that has restarted archives nothing until its checkpoint has finished.
+async fn rewrite_entries(file: &dyn DiskFile, entries: &[Entry]) -> io::Result<()> {
+    let is_mergeable = |earlier: &Entry, later: &Entry| {
+        earlier.offset + earlier.bytes.len() as u64 == later.offset
+            && earlier.offset / MERGED_WRITE_BYTES == later.offset / MERGED_WRITE_BYTES
+    };
+    for run in entries.chunk_by(is_mergeable) {
+        let merge_bytes = || Vec::from_iter(run.iter().map(|entry| &entry.bytes[..])).concat();
+        // After an error, only the entries with a bad sector may be skipped.
+        if run.len() == 1 || file.write_at(run[0].offset, vec![merge_bytes().into()]).await.is_err()
+        {
+            for entry in run {
+                rewrite_bytes(file, entry.offset, entry.bytes.clone()).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Runs one sync at a time, so that a PUT's sync queues behind at most one of the archive's.
 struct JournalDisk {
     inner: Arc<dyn Disk>,
@@ -232,9 +254,7 @@ impl ClosedSegments {
         }
         for (file, entries) in files {
             let Some(file) = self.disk.open_archive_file(file).await? else { continue };
-            for Entry { offset, bytes, .. } in entries {
-                rewrite_bytes(&*file, offset, bytes).await?;
-            }
+            rewrite_entries(&*file, &entries).await?;
             self.disk.sync_file(&*file).await?;
         }
         self.disk.inner.remove_file(name).await
