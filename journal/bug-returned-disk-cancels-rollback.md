@@ -11,6 +11,8 @@ take a new range for a restore, which ends a finding.
 **Fix.** The controller refuses that command as it refuses clients: while it awaits its verdict, and after a rollback. The replicas of a restore are new, and refuse nothing.
 
 **Not covered.** The command is accepted if fewer storage nodes than the check needs have answered within its 5 s, and none has reported the rollback.
+The case shows that loss with `--down-node --late`, and is then expected to fail. Refusing the command until a verdict was rejected: after a repeated restore,
+the verdict can need the very storage nodes that wait for the command.
 
 **Cost.** After a repeated restore and a restart of all index nodes, such a storage node can start 5 s later.
 

@@ -15,7 +15,8 @@ archive's last four frames, or with the end of a snapshot that no change follows
 Logging a token before each term's first file: the archive would depend on a command, which full index disks refuse.
 
 **Not covered.** A leader that lacks the times: one that has received its replica as a Raft snapshot after the rollback, or an archive that ends over 2^20 applies
-after the restart. The two times can also be the same millisecond by chance.
+after the restart. The two times can also be the same millisecond by chance. The case shows the first with `--new-replicas`, and is then expected to fail.
+No fix was tried: such a leader would have to ask the other replicas for their times.
 
 **Cost.** Until the verdict, normally for about 1 s, a row of under 10 bytes per entry, and followers run the commands instead of storing write sets.
 

@@ -4,6 +4,7 @@ The cluster was once recovered with `recover-quorum`. Later one disk of storage-
 a moment, the index directories are copied, and the disk returns. With --down-node, storage-4 is
 instead down from before the recovery until after the copy. Objects are written, and the index is
 reverted. --control has neither fault. Expected: no NoSuchKey, and a restore returns every object.
+With --late, the storage nodes start 10 s after the reverted index, and the returned one first.
 """
 
 import collections
@@ -61,9 +62,16 @@ def find_violation():
         time.sleep(3)
 
         cluster.destroy_nodes(*cluster.index_names)
+        if "--late" in sys.argv:
+            cluster.stop_nodes(*cluster.storage_names)
         for index_name in cluster.index_names:
             (cluster.directory / f"{index_name}.copy").rename(cluster.directory / index_name)
         cluster.start_nodes(*cluster.index_names)
+        if "--late" in sys.argv:
+            time.sleep(10)
+            cluster.spawn_nodes(name)
+            time.sleep(2)
+            cluster.spawn_nodes(*(other for other in cluster.storage_names if other != name))
         time.sleep(12)
         answers = map_concurrently(lambda key: read_object(client, "photos", key, 0), bodies, 32)
         answers = collections.Counter(x if isinstance(x, str) else "body" for x in answers)
@@ -72,6 +80,9 @@ def find_violation():
         print_progress([line[:150] for line in lines if "older than" in line or "rolled" in line])
         cluster.restore_index()
         results = count_read_results(client, bodies)
+        if "--late" in sys.argv:
+            # Without storage nodes, the old state is served by design.
+            return "NoSuchKey" in results, f"after a restore: {results}"
         has_violation = "NoSuchKey" in answers or results != {"correct": len(bodies)}
         return has_violation, f"after the revert: {dict(answers)}; after a restore: {results}"
 

@@ -4,7 +4,8 @@ The stopped cluster's index directories are copied, and later put back. The stor
 last, while a client deletes other keys. --control starts them first.
 --new-leaders then pauses one index node after another. --no-stop copies paused nodes instead.
 --restart restarts all index nodes once more before the storage nodes start. With --snapshot, the
-lost changes are only in snapshots.
+lost changes are only in snapshots. --new-replicas adds index nodes before the storage nodes start,
+and checks that no shard then reports a later object as missing.
 """
 
 import signal
@@ -13,7 +14,16 @@ import sys
 import time
 
 from known_support import count_read_results, create_bodies, create_bucket, delete_objects
-from recovery_cluster import IS_CONTROL, Cluster, print_progress, put_objects, run_case
+from recovery_cluster import (
+    IS_CONTROL,
+    Cluster,
+    map_concurrently,
+    print_progress,
+    put_objects,
+    read_object,
+    run_case,
+    wait_until,
+)
 
 
 def find_violation():
@@ -55,6 +65,10 @@ def find_violation():
             time.sleep(3)
             cluster.signal_nodes(signal.SIGCONT, name)
             time.sleep(1)
+        if "--new-replicas" in sys.argv:
+            added_names = [f"index-{number}" for number in range(3, 6)]
+            cluster.start_nodes(*added_names)
+            wait_until(lambda: set(added_names) <= set().union(*cluster.list_voters()))
         if "--restart" in sys.argv:
             cluster.stop_nodes(*cluster.index_names, signal_number=signal.SIGTERM)
             cluster.start_nodes(*cluster.index_names)
@@ -62,6 +76,12 @@ def find_violation():
             time.sleep(12)
             cluster.start_nodes(*cluster.storage_names)
         time.sleep(12)
+        if "--new-replicas" in sys.argv:
+            answers = map_concurrently(
+                lambda key: read_object(client, "photos", key, 0), bodies, 20
+            )
+            missing_count = answers.count("NoSuchKey")
+            return missing_count > 0, f"{missing_count} of {len(bodies)} later objects are missing"
         print_progress(cluster.get_status()["problems"])
         print_progress(sorted({path.name[:19] for path in cluster.directory.glob("*/*rollback*")}))
         print_progress("reclaim:", cluster.run_admin("reclaim", check=False).output[-300:])
