@@ -18,5 +18,5 @@ snapshot. Changes that no running replica has in memory, as after a clean restar
 
 **Cost.** A row of the controller.
 
-**Tests.** The case `recovery/archive_stops_during_first_snapshot`, also with `--quorum`, and the simulation's
+**Tests.** The case `recovery/archive_stops_during_first_snapshot` and the simulation's
 `changes_after_repeated_restores_are_restorable_before_their_snapshots` and `changes_after_a_quorum_recovery_are_restorable_before_their_snapshots`.
