@@ -13,7 +13,7 @@ if such a key's parent exists here. A target that has not answered since the upg
 It also waits while such a key's late PUT is being checked, and if the parent may have versions at the target, whose delete marker hides the key too.
 A record of each deleted key would grow without a limit, so the replication records only the length and the number of slashes of the keys that it
 sends to a versioned store. The erasure waits if a parent has the same.
-Each shard has its own records: another tester showed that with all of them in the first shard, its outage stopped the other shards' replication. That has no test in the suite.
+Each shard has its own records: another tester showed that with all of them in the first shard, its outage stopped the other shards' replication. The case `connectors/first_shard_blocks_versioned_target` shows that.
 
 **Still open.** A parent that another writer has stored at MinIO hides the key from the sweep. So does one that is written after the erasure, or that was deleted
 at a versioned MinIO before the upgrade. Waiting for every key with a `/` would hold receipts back in every outage.

@@ -11,7 +11,7 @@ had been deleted, if the replication had been stopped and started, or if 0.4.0 h
 `stop-replication` reads each shard's checkpoint and takes it from its owner, removes the replication, and then fences the checkpoints' write IDs at a groupstore.
 
 **Still open.** `stop-replication` must work while the target is unreachable, and other stores have no fences. It then only warns.
-So it does if the removal takes longer than the 0.5 s after which an owner restarts, and can send further writes; another tester found that, and the suite has no test of it.
+So it does if the removal takes longer than the 0.5 s after which an owner restarts, and can send further writes; another tester found that, and the case `connectors/stop_misses_restarted_owner` shows it.
 Two ways to hand the writes to the next replication were
 rejected. Without the keys' names, which no erasure would find, each ID needs a fence in every shard of the target, and an outage leaves 256 IDs in each shard here.
 A sweep after the restart would also delete the copies of what was deleted during the stop, or kept by `--keep-deleted`.
