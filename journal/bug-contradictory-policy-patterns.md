@@ -9,7 +9,7 @@
 **Fix.** All patterns and values of a key run as one automaton, whose states are searched for one that meets every condition. For `aws:SourceIp`, the input is the text
 of the blocks that the address conditions select: exactly for IPv4, and for IPv6 their leading digits followed by anything.
 
-**Limit.** The problem is PSPACE-complete, so a policy gets a million steps, after which its statements count as satisfiable. A condition that ignores the case of text outside ASCII is left out of the search.
+**Limit.** The problem is PSPACE-complete, so a policy gets 131,072 steps, after which its statements count as satisfiable. A condition that ignores the case of text outside ASCII is left out of the search.
 
 **Cost.** A stored policy stays in force, and gets 400 when it is next written.
 

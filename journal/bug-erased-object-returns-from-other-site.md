@@ -25,3 +25,5 @@ until the bucket is deleted. The other site counts each object that it does not 
 in `tests/feed/test_replication_erasure.py`.
 
 **Review** of the tests that replaced the expected failure, by a model that did not write them: stricter. They keep its change of tags, and compare the exact list of versions.
+
+A later review found that the overwrite had lost three of its four variants. The one with a deleted key is restored; the two in the state `removing` are not.

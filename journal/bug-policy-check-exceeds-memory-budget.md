@@ -8,4 +8,8 @@
 
 **Fix.** A run of `*` is one token, which matches the same texts. An output state is then at most twice as long as its input.
 
-**Test.** The case `access/policy_check_exceeds_memory_budget`.
+A second tester then sent 32 policies at once to a gateway with 16 threads, and reached 181-193 MiB: each thread's million steps took about 8 MiB. A policy now gets an eighth of those steps.
+
+**Cost.** The search gives up sooner, and then accepts the policy.
+
+**Tests.** The cases `access/policy_check_exceeds_memory_budget` and `access/policy_checks_exceed_memory_budget`.

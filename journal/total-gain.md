@@ -434,3 +434,12 @@ The same comparison at aa20ff6 gave 1.81 for photos (14,749; 15,922; 15,941 PUT/
 (86,833; 92,602; 91,929). The cost per byte had halved, but the gateway's cost per request had barely moved
 (124 to 114 us), which led to its [second design](gateway-cpu.md). Goodput was then 14,000-15,000 photos/s
 and 73,376 thumbnails/s.
+
+## All fixes of 0.5.0 together
+
+`lifecycle --rate 3900 --warmup-seconds 5 --duration-seconds 60`, alternating on an otherwise idle 32-core machine with at most 0.1% steal. Every run held, with no wrong answer.
+
+| Commit | CPU per cycle, us | Median PUT, ms | Worst p99, ms | Index node at the end, MiB |
+|---|---|---|---|---|
+| de8a9e0 | 2,684; 2,666; 2,670 | 38.7; 38.4; 37.9 | 61; 60; 57 | 197; 205; 212 |
+| 918b7f50 | 2,698; 2,760; 2,814 | 39.2; 39.7; 39.4 | 63; 64; 62 | 244; 245; 240 |

@@ -276,10 +276,25 @@ def test_the_other_sites_earlier_change_leaves_no_version_while_the_erasure_wait
 
 
 @KNOWN_ISSUE
-def test_the_other_sites_earlier_write_leaves_no_version_of_an_erased_key(sites):
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_the_other_sites_earlier_write_leaves_no_version_of_an_erased_key(sites, is_deleted):
     start_versioned_outage(sites)
     sites.backward.put_object("alice/sent", b"edited")
+    if is_deleted:
+        sites.forward.delete_object("alice/sent")
     erase_prefix(sites.forward, "alice/")
+    check_versions_after_outage(sites)
+
+
+@KNOWN_ISSUE
+def test_the_other_sites_scan_returns_no_erased_object(sites):
+    forward, backward = sites.forward, sites.backward
+    set_versioning(forward.source_client, forward.bucket, "Enabled")
+    backward.put_object("alice/photo", b"erased")
+    sites.check_convergence()
+    sites.forward_proxy.is_partitioned = True
+    erase_prefix(forward, "alice/")
+    backward.start("--resync")
     check_versions_after_outage(sites)
 
 

@@ -300,12 +300,14 @@ def test_a_write_of_a_stopped_replication_cannot_follow_the_next_one(
         wait_until(lambda: proxy.held_request)
         replication.delete_object("photo")
         proxy.is_partitioned = is_partitioned
+        start = time.monotonic()
         result = primary.run(
             "admin", "stop-replication", replication.bucket, "--target", replication.target
         )
         assert result.returncode == 0, result.stderr
-        # A slow shard causes the warning too.
-        assert "may still apply a write" in result.stderr or not is_partitioned
+        # A stop that takes 0.5 s may warn too, because an owner can have restarted.
+        if is_partitioned or time.monotonic() - start < 0.5:
+            assert ("may still apply a write" in result.stderr) == is_partitioned
         proxy.is_partitioned = False
         replication.start("--resync").wait_until_caught_up()
         proxy.forward_request(proxy.held_request)

@@ -20,6 +20,7 @@ from case_runner import Case, parametrize_cases, run_case
     Case("api/unknown_condition_allows_everyone", 6),
     Case("access/policy_delay_many_buckets", 46),
     Case("access/policy_check_exceeds_memory_budget", 6),
+    Case("access/policy_checks_exceed_memory_budget", 8),
     Case("access/acl_document_condition", 7),
     Case("access/anonymous_long_key_status", 34),
     Case("operations/reload_accepts_damaged_chain", 10),

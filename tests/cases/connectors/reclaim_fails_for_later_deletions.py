@@ -36,7 +36,7 @@ def check_reclaim(directory, stack):
         reclaim = pool.submit(site.run_command, "admin", "reclaim")
         list(pool.map(write_temporary_objects, range(8)))
     result = reclaim.result()
-    seconds, errors = time.monotonic() - start, result.stderr.splitlines()[-1:]
+    seconds, errors = time.monotonic() - start, result.stderr.partition("Error")[2][:200]
     return not result.returncode, f"exit code {result.returncode} after {seconds:.1f} s: {errors}"
 
 

@@ -11,8 +11,9 @@ use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use super::conditions::{Condition, Test};
 use super::keys::UNSIGNED_STREAM_PREFIX;
 
-/// Bounds the time and the memory of the searches of one policy, which can be exponential.
-pub(super) const MAX_SEARCH_STEP_COUNT: usize = 1 << 20;
+/// Bounds the time and the memory of the searches of one policy, which can be exponential. Each worker
+/// thread can run one, outside the memory pools, and a step stores about 8 bytes.
+pub(super) const MAX_SEARCH_STEP_COUNT: usize = 1 << 17;
 /// The cost of allocating a state.
 const STEPS_PER_STATE: usize = 8;
 /// The only character outside ASCII whose lower case is ASCII.
