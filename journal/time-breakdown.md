@@ -2,7 +2,7 @@
 
 **This is not the full size.** No cluster of machines was available, so 8 storage nodes, 3 index nodes and 2 gateways shared 16 cores of one
 AMD EPYC (family 26) virtual machine, with tmpfs and syncs delayed by 2-10 ms. The full size is 60 storage machines and 120,000 cycles per second.
-Each column is one run of a1b3eaa9, with the access log on, at most 0.1% steal, and two functional tests running beside it. No answer was wrong.
+Each column is one run of a1b3eaa9, with the access log on, at most 0.1% steal, and two functional tests running beside it (more in the last seconds of the second run). No answer was wrong.
 
 ```sh
 python3 scripts/benchmark breakdown --rate 3900
@@ -38,7 +38,7 @@ python3 scripts/benchmark breakdown --rate 6000 --duration-seconds 30
 | Share of the time in a sync: storage; index disks | 92%; 98% | 91%; 98% |
 | Share of the 16 cores that no node used | 25% | 9% |
 
-**The limits.** The CPU floor is from an earlier model that does only one cycle's sockets, file writes, encryption, checksums and parity, plus the product's
+**The limits.** The CPU floor is from an earlier [model](cpu-floor.md) that does only one cycle's sockets, file writes, encryption, checksums and parity, plus the product's
 index: 1.50 ms on saturated cores of the same family. It was not measured again. The latency floor is calculated for idle disks: the slowest of six
 syncs has a mean of 8.9 ms, and the second of three 6 ms. No limit was derived for the preload.
 
