@@ -46,7 +46,9 @@ impl Pass<'_> {
             let request = EraseDeadRecords { request_id, gap_disks };
             let erased_disks = self.wait_for_storage_nodes(&request).await;
             // Returning the error would repeat the storage nodes' part.
-            while let Err(error) = self.index.remove_stale_names().await {
+            while let Err(error) =
+                self.index.remove_stale_names(self.controller.rpc_client(), &self.get_map()).await
+            {
                 self.wait_for_next_poll(vec![error.to_string()]).await;
             }
             if self.wait_for_index_nodes(request_id).await {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch};
-use groupstore_index::maintenance::{Command, DamageChange};
+use groupstore_index::maintenance::DamageChange;
 use groupstore_rpc::{Lane, Method};
 use groupstore_storage::ScanMode;
 use groupstore_types::{Chunk, ObjectKey, ShardId};
@@ -193,10 +193,8 @@ impl Context {
                     unreadable_owners.push(owner.clone());
                 }
             }
-            self.index.set_unreadable(unreadable_owners, true).await?;
-            if !damage.is_empty() {
-                self.index.run_command(shard_id, Command::ChangeDamage(damage)).await?;
-            }
+            self.set_unreadable(unreadable_owners, true).await?;
+            self.change_damage(shard_id, damage).await?;
             page.incomplete_objects.iter().for_each(|object| report.add_unreadable(object));
             let can_continue =
                 Instant::now() < end && report.unreadable_objects.len() < MAX_OBJECTS_PER_STEP;

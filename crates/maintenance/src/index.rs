@@ -130,13 +130,4 @@ impl MaintenanceIndex {
         self.broadcast_command(Command::RaiseFence { disk_id, min_group_id: groups.end }).await?;
         self.broadcast_command(Command::AddSuspects(GroupRanges([(disk_id, groups)].into()))).await
     }
-
-    /// Adds `owners` to the chunks that `status` reports as unreadable, or removes them.
-    pub async fn set_unreadable(&self, owners: Vec<ChunkOwner>, is_unreadable: bool) -> Result {
-        let shards = self.group_by_shard(owners, |owner| owner);
-        let commands = shards.into_iter().map(|(shard_id, owners)| {
-            self.run_command(shard_id, Command::SetUnreadable { owners, is_unreadable })
-        });
-        try_join_all(commands).await.map(drop)
-    }
 }

@@ -5,6 +5,7 @@
 //! only behind a fence, and a fragment moves only by compare-and-swap, after its copy is synced.
 
 mod context;
+mod defect_rows;
 mod disk;
 mod domains;
 mod drain_space;

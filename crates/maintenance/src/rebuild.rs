@@ -61,7 +61,7 @@ impl Context {
                     && self.assess_chunk(owner, &current).await? == Readability::Unreadable
                     && self.is_chunk_used(owner).await?
                 {
-                    self.index.set_unreadable(vec![owner.clone()], true).await?;
+                    self.set_unreadable(vec![owner.clone()], true).await?;
                 }
                 return Err(error);
             }

@@ -156,7 +156,10 @@ impl Context {
             true if is_unknown => return Ok(RelinkOutcome::Unknown),
             true => return Ok(RelinkOutcome::Unchanged),
             false if rewritten_indexes.is_empty() => {
-                self.index.relocate_chunk(owner, &current.chunk, chunk).await?
+                let _guard = self.running_copies.start_copy();
+                if self.index.find_chunk(owner).await?.is_some() {
+                    self.index.relocate_chunk(owner, &current.chunk, chunk).await?
+                }
             }
             false => {
                 self.rebuild_fragments(

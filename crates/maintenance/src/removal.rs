@@ -97,6 +97,10 @@ impl Context {
         }
         let mut next_cursor = Some(Vec::new());
         while let Some(cursor) = next_cursor {
+            let _guard = self.running_copies.start_copy();
+            if self.index.find_chunk(&owner).await?.is_none() {
+                break;
+            }
             let query = Query::ListBlobUsers { owner: owner.clone(), cursor };
             let page: BlobUserPage = self.index.run_query(shard_id, query).await?;
             next_cursor = page.next_cursor;

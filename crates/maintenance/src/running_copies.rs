@@ -2,7 +2,7 @@
 //!
 //! Invariant: a worker copies a fragment only under a [`CopyGuard`], and only if a lookup under that
 //! guard has found its chunk. So once the copies that ran at a chunk's removal have ended, no disk
-//! gets another record of it.
+//! gets another record of it. The same guard covers each command of a worker that names a chunk.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

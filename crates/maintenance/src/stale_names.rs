@@ -3,22 +3,26 @@
 //! The shards' workers would do so too, but at their own pace.
 
 use futures::future::try_join_all;
+use groupstore_controller::ClusterMap;
 use groupstore_index::maintenance::{ChunkDamage, Command, DamageChange, Query};
+use groupstore_rpc::Client;
 use groupstore_types::{Chunk, ChunkOwner, ShardId};
 
-use crate::MaintenanceIndex;
 use crate::error::Result;
 use crate::shard::ShardProgress;
+use crate::{MaintenanceIndex, wait_for_running_copies};
 
 impl MaintenanceIndex {
     /// Covers the unreadable chunks, the damaged chunks and the cursors of the repair scans.
-    pub async fn remove_stale_names(&self) -> Result {
+    /// Returns once no worker can send another command about a removed row.
+    pub async fn remove_stale_names(&self, client: &Client, map: &ClusterMap) -> Result {
         let removals = self.client.list_shards().map(|shard_id| async move {
             self.remove_stale_unreadable_rows(shard_id).await?;
             self.remove_stale_damage_rows(shard_id).await?;
             ShardProgress::refresh_cursors(self, shard_id).await
         });
-        try_join_all(removals).await.map(drop)
+        try_join_all(removals).await?;
+        wait_for_running_copies(client, map).await
     }
 
     /// Returns those of `rows` whose chunks the shard no longer has.
@@ -42,7 +46,10 @@ impl MaintenanceIndex {
             let Some(last_owner) = owners.last() else { return Ok(()) };
             after = Some(last_owner.clone());
             let owners = self.select_deleted(shard_id, owners, |owner| owner).await?;
-            self.set_unreadable(owners, false).await?;
+            if !owners.is_empty() {
+                let command = Command::SetUnreadable { owners, is_unreadable: false };
+                self.run_command(shard_id, command).await?;
+            }
         }
     }
 

@@ -344,7 +344,7 @@ impl Pass {
 
     async fn wait_for_index_nodes(&self) -> anyhow::Result<()> {
         if self.mode == ScanMode::Headers {
-            self.index.remove_stale_names().await?;
+            self.index.remove_stale_names(self.controller.rpc_client(), &self.get_map()).await?;
         }
         let progress = create_progress_bar(0, "MiB")?;
         let mut timer = FailureTimer::default();

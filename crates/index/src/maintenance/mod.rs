@@ -180,6 +180,16 @@ pub enum Query {
     /// Returns `Vec<u8>`: a cursor of [`Self::ScanChunks`] that continues like this one, and names
     /// no deleted key.
     RefreshCursor(Vec<u8>),
+    /// Returns `Vec<ChunkPresence>`: one for each owner.
+    FindPresence(Vec<ChunkOwner>),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub enum ChunkPresence {
+    Stored,
+    /// Deleted, but still recorded as unreadable or damaged.
+    OnlyInDefectRows,
+    Absent,
 }
 
 /// A compare-and-swap of the locations in which `relocated` differs from `expected`.

@@ -13,10 +13,10 @@ use serde::de::DeserializeOwned;
 use super::blob_users::list_blob_users;
 use super::chunk_scan::{MAX_CHUNKS_PER_PAGE, refresh_cursor, scan_chunks};
 use super::{
-    Answer, ChunkDamage, DAMAGE_COUNTS_KEY, DAMAGE_TAG, INDEX_ID_KEY, MISSED_RELEASES_KEY,
-    MaintenanceState, Query, RELEASE_ROW_VERSION, RELEASE_TAG, REPAIR_STATE_KEY, References,
-    ReleasePage, ReleasedChunk, SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, UNREADABLE_TAG,
-    encode_owner_key, find_index_id, locate_fence,
+    Answer, ChunkDamage, ChunkPresence, DAMAGE_COUNTS_KEY, DAMAGE_TAG, INDEX_ID_KEY,
+    MISSED_RELEASES_KEY, MaintenanceState, Query, RELEASE_ROW_VERSION, RELEASE_TAG,
+    REPAIR_STATE_KEY, References, ReleasePage, ReleasedChunk, SCRUB_REQUEST_KEY,
+    UNREADABLE_COUNT_KEY, UNREADABLE_TAG, encode_owner_key, find_index_id, locate_fence,
 };
 use crate::keys::{SETTINGS_KEY, encode_chunk_key, encode_object_key, read_array};
 use crate::rows::{Content, ObjectRow};
@@ -30,6 +30,10 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             encode_answer(reader, References { fence, chunks: find_chunks(reader, &owners)? })
         }
         Query::FindChunks(owners) => encode_answer(reader, find_chunks(reader, &owners)?),
+        Query::FindPresence(owners) => {
+            let presences = owners.iter().map(|owner| find_presence(reader, owner));
+            encode_answer(reader, presences.collect::<io::Result<Vec<_>>>()?)
+        }
         Query::ScanChunks { cursor, filter } => {
             encode_answer(reader, scan_chunks(reader, &cursor, filter.as_ref())?)
         }
@@ -100,6 +104,18 @@ fn find_chunks(reader: &Reader, owners: &[ChunkOwner]) -> io::Result<Vec<Option<
         Ok(row.map(|row| row.chunk))
     };
     owners.iter().map(find_chunk).collect()
+}
+
+fn find_presence(reader: &Reader, owner: &ChunkOwner) -> io::Result<ChunkPresence> {
+    Ok(if find_chunk_row(owner, |key| reader.get(key), |key| reader.get(key))?.is_some() {
+        ChunkPresence::Stored
+    } else if reader.get::<ChunkOwner>(&encode_owner_key(UNREADABLE_TAG, owner))?.is_some()
+        || reader.get::<ChunkDamage>(&encode_owner_key(DAMAGE_TAG, owner))?.is_some()
+    {
+        ChunkPresence::OnlyInDefectRows
+    } else {
+        ChunkPresence::Absent
+    })
 }
 
 /// Returns one page of the rows with `tag`, whose keys name a chunk.

@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 
 use futures::future::try_join_all;
 use groupstore_commit_log::{read_state_file, write_state_file};
-use groupstore_index::maintenance::{ChunkEncoding, Command, DamageChange, FoundFragment, Query};
+use groupstore_index::maintenance::{ChunkEncoding, DamageChange, FoundFragment, Query};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::{ScannedFragment, Volume};
 use groupstore_types::{Chunk, GroupId, Layout, ShardId};
@@ -116,10 +116,7 @@ async fn report_found_fragments(
             changes.push((record.header.owner, DamageChange::AddFound(fragment)));
         }
     }
-    if !changes.is_empty() {
-        context.index.run_command(shard_id, Command::ChangeDamage(changes)).await?;
-    }
-    Ok(())
+    context.change_damage(shard_id, changes).await
 }
 
 impl DiskWorker {

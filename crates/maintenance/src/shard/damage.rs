@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_index::maintenance::{ChunkDamage, Command, DamageChange, DamageCounts, Query};
+use groupstore_index::maintenance::{ChunkDamage, DamageChange, DamageCounts, Query};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{ChunkOwner, Location, ShardId};
 use tokio::sync::watch;
@@ -86,12 +86,10 @@ async fn repair_page(
         changes.push((row.owner, change));
     }
     for (is_unreadable, owners) in owners_by_unreadability {
-        context.index.set_unreadable(owners, is_unreadable).await?;
+        context.set_unreadable(owners, is_unreadable).await?;
     }
     let has_changes = !changes.is_empty();
-    if has_changes {
-        context.index.run_command(shard_id, Command::ChangeDamage(changes)).await?;
-    }
+    context.change_damage(shard_id, changes).await?;
     Ok(has_changes)
 }
 

@@ -55,7 +55,7 @@ impl UnreadableChunks {
         if resolved.is_empty() && self.last_checked.is_some() {
             self.next_page_at = Instant::now() + context.options.poll_interval * POLLS_PER_PAGE;
         }
-        context.index.set_unreadable(resolved, false).await
+        context.set_unreadable(resolved, false).await
     }
 }
 

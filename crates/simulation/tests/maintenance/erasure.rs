@@ -12,11 +12,14 @@ use groupstore_controller::erasures::{
 use groupstore_controller::protocol;
 use groupstore_erasure::ErasureClient;
 use groupstore_index::erasure::{ErasureId, PrefixSet};
-use groupstore_maintenance::{StorePassProgress, run_store_passes};
+use groupstore_maintenance::fsck::{FsckState, resume_fsck};
+use groupstore_maintenance::{MaintenanceOptions, StorePassProgress, run_store_passes};
 use groupstore_simulation::disk::DiskCondition;
+use groupstore_storage::ScanMode;
 use groupstore_types::BucketId;
 
 use crate::harness::{Body, Cluster, create_options, start_deadline};
+use crate::status::truncate_groups;
 
 const ERASURE_ID: ErasureId = ErasureId([0; 16]);
 const NODE_COUNT: usize = 4;
@@ -91,6 +94,29 @@ fn receipt_is_true_after_a_fault_at_any_moment() {
         let counts = Vec::from_iter(results.iter().map(|result| result.removed.version_count));
         assert_eq!(counts, [1, 1, 1, 1, 1, 1, 0], "delay_ms={delay_ms}");
         cluster.assert_readable(&live);
+    }
+}
+
+/// At this rate, the shards' workers hold a page of the rows for longer than the erasure takes.
+#[test]
+fn slow_check_of_unreadable_chunks_logs_no_erased_key() {
+    for starts_repairs in [true, false] {
+        let options = MaintenanceOptions { repair_bytes_per_second: 512 << 10, ..create_options() };
+        let cluster = Cluster::start_with_index_nodes(1, 3, 3, 1, options);
+        let bodies = cluster.put_objects(200, 1000);
+        cluster.collect_all_groups();
+        truncate_groups(&cluster, &cluster.hosts.disks);
+        let map = cluster.fetch_map();
+        let state = FsckState { starts_repairs, ..FsckState::new(&map, ScanMode::Headers) };
+        cluster.hosts.run(resume_fsck(&cluster.controller, map, state, |_| {})).unwrap();
+        let erased = Vec::from_iter(bodies.into_iter().step_by(10));
+        assert!(cluster.has_logged_keys(&erased));
+        request_erasure(&cluster, &erased);
+        let expected = PassOutcome::Erased { unreachable_node_names: [].into() };
+        assert_eq!(wait_for_outcome(&cluster), expected);
+        cluster.hosts.advance_time(40_000);
+        assert!(!cluster.has_logged_keys(&erased), "starts_repairs={starts_repairs}");
+        assert_eq!(cluster.fetch_status().unreadable_chunk_count, 180);
     }
 }
 

@@ -615,9 +615,19 @@ impl Cluster {
 
     /// Whether the synced contents of any disk include the key of any of `bodies`.
     pub fn has_keys(&self, bodies: &[Body]) -> bool {
+        self.has_keys_on(&self.hosts.disks, bodies)
+    }
+
+    pub fn has_logged_keys(&self, bodies: &[Body]) -> bool {
+        let get_log_disk = |host: &IndexHost| host.directory.log_disk.clone();
+        let disks = Vec::from_iter(self.hosts.index_hosts.lock().iter().map(get_log_disk));
+        self.has_keys_on(&disks, bodies)
+    }
+
+    fn has_keys_on(&self, disks: &[SimulatedDisk], bodies: &[Body]) -> bool {
         let keys = bodies.iter().map(|body| body.owner.object.key.as_bytes());
         let suffixes: FxHashSet<&[u8; 16]> = keys.filter_map(<[u8]>::last_chunk).collect();
-        self.hosts.disks.iter().any(|disk| {
+        disks.iter().any(|disk| {
             self.read_synced_files(disk)
                 .array_windows::<16>()
                 .any(|window| suffixes.contains(window))

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use crate::harness::Cluster;
 
-fn truncate_groups(cluster: &Cluster, disks: &[SimulatedDisk]) {
+pub fn truncate_groups(cluster: &Cluster, disks: &[SimulatedDisk]) {
     cluster.hosts.run(async {
         for disk in disks {
             for name in disk.list_files().await.unwrap() {
