@@ -20,6 +20,8 @@ END_MARKER = "end of the step"
 COMPARED_FIELDS = ["Metadata", "ContentType", "CacheControl"]
 # MinIO omits the keys below another object from its listings.
 UNLISTED_KEYS = ["kept/thumbnail", "kept/thumbnail/small", "kept/a b/é", "deleted/thumbnail"]
+UNLISTED_KEYS += ["kept/sizes/small"]
+UNLISTED_DIRECTORY_KEYS = ["kept/sizes/", "kept/empty/", "kept/empty/nested/", "kept/thumbnail/"]
 
 
 def run_step(shell, commands):
@@ -37,7 +39,7 @@ def run_step(shell, commands):
 
 def read_objects(client):
     objects = {}
-    for key in [*list_keys(client, BUCKET), *UNLISTED_KEYS]:
+    for key in [*list_keys(client, BUCKET), *UNLISTED_KEYS, *UNLISTED_DIRECTORY_KEYS]:
         response = client.get_object(Bucket=BUCKET, Key=key)
         tags = client.get_object_tagging(Bucket=BUCKET, Key=key)["TagSet"]
         objects[key] = {name: response.get(name) for name in COMPARED_FIELDS}
@@ -100,7 +102,10 @@ def test_the_documented_steps_copy_every_change(tmp_path):
             old.put_object(Bucket=BUCKET, Key=key, Body=b"first", **attributes)
         for key in [*UNLISTED_KEYS, "kept/deleted"]:
             old.put_object(Bucket=BUCKET, Key=key, Body=key.encode(), **attributes)
-        old.delete_object(Bucket=BUCKET, Key="kept/deleted")
+        for key in [*UNLISTED_DIRECTORY_KEYS, "kept/deleted/"]:
+            old.put_object(Bucket=BUCKET, Key=key, **attributes)
+        for key in ["kept/deleted", "kept/deleted/"]:
+            old.delete_object(Bucket=BUCKET, Key=key)
         old.put_object(Bucket=BUCKET, Key="directory/")
         old.put_object(Bucket=BUCKET, Key="expiring", Expires="2037-10-21T07:28:00Z")
         upload_parts(old, "video", seed=1)
@@ -120,13 +125,18 @@ def test_the_documented_steps_copy_every_change(tmp_path):
         assert "thumbnail" in run_step(shell, verify)
         run_step(shell, copy_unlisted)
         assert read_objects(new) == read_objects(old)
+        assert not [key for key in list_keys(new, BUCKET) if key.startswith("kept/deleted")]
 
         # Every object here is recent, so the comparison of metadata must also find this by itself.
         assert (tmp_path / "stale-keys.json").read_text().splitlines()[-1] == '"tagged"'
         output = run_step(shell, verify)
         assert " 0 differences found" in output
+        assert "kept/" not in output
         differences = [json.loads(line) for line in output.splitlines() if line.startswith("{")]
         assert differences == [{"key": "expiring", "difference": "metadata"}]
+        # The keys below a directory key must not count as its copy.
+        new.delete_object(Bucket=BUCKET, Key="kept/sizes/")
+        assert "kept/sizes/" in run_step(shell, verify)
 
         run_step(shell, cut_over)
         (new_rule,) = new.get_bucket_lifecycle_configuration(Bucket=BUCKET)["Rules"]
