@@ -1,0 +1,13 @@
+"""Runs the cases of known issues in replication, policies and admission."""
+
+from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("known/tags_revive_crossed_deletion", 25, TIMING_BUG),
+    Case("known/pending_parent_hides_erased_key", 50, TIMING_BUG),
+    Case("known/quiet_key_times_out_on_slow_disks", 25, TIMING_BUG),
+    Case("known/policy_search_limit", 6, KNOWN_BUG),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)
