@@ -1,4 +1,4 @@
-# `undelete` silently skips a key that a fast clock has created (open)
+# `undelete` silently skips a key that a fast clock has created
 
 **Found by** an independent tester, a model, in [the fix for overwritten keys](bug-undelete-reverts-future-version.md). The code before that fix has it too.
 
@@ -7,6 +7,10 @@ and neither restores them nor counts them as uncertain. Their versions remain.
 
 **Cause.** `list_restorable` checks for wrong dates only when it selects a version. These keys have a delete marker or no row at that time.
 
-**Not attempted.** The scan must report a key at its last row, which can be on a later page than the wrongly dated one.
+**Fix.** The scan remembers each key's oldest noncurrent object that is dated over 2 s after a successor or after the command's clock. If the dates select no object,
+it reports that one as uncertain. The cursor carries this state, because a key's rows can span pages.
+The newest such object would not do: each `--restore-uncertain` makes another version noncurrent, so repeats would alternate between two.
 
-**Test,** expected to fail: `tests/cases/known/undelete_skips_future_key.py`.
+**Cost.** Two lookups for each such key. A command whose own clock is over 2 s slow also reports the keys that were created and changed again within that difference.
+
+**Tests.** `tests/cases/known/undelete_skips_future_key.py`, and `key_that_a_fast_clock_may_have_created_*` in `crates/index/tests/shard/undelete.rs`.

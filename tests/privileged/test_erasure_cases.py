@@ -1,6 +1,6 @@
 """Runs the cases of erasure, undelete and the command line."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -11,7 +11,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("operations/undelete_ignores_utc_offset", 80),
     Case("known/undelete_revives_deleted_version", 60),
     Case("known/undelete_forgets_old_periods", 60),
-    Case("known/undelete_skips_future_key", 15, TIMING_BUG),
+    Case("known/undelete_skips_future_key", 15),
     Case("operations/receipt_during_drain_leaves_copies", 60),
     Case("operations/duplicate_directory_is_accepted", 60),
     Case("operations/receipt_leaves_unreadable_names", 60),

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BucketId, ObjectKey, codec};
+use groupstore_types::{BucketId, ObjectKey, VersionId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Table, encode_version_key, encode_versions_end};
@@ -60,13 +60,23 @@ pub(crate) fn scan_prefix<T>(
 }
 
 /// The changes of one key that are dated after an undelete's time.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct SkippedChanges {
     key: String,
     min_unix_ms: u64,
     max_unix_ms: u64,
     /// A version is dated well after a later one.
     is_misordered: bool,
+    /// The oldest object that a fast clock may have dated, and that is not known to have been
+    /// noncurrent at the undelete's time.
+    misdated_version_id: Option<VersionId>,
+}
+
+/// The decoded [`PrefixScan::cursor`] of an undelete. One key's versions may span many pages.
+#[derive(Default, Serialize, Deserialize)]
+struct RestorableCursor {
+    row_key: Vec<u8>,
+    skipped: SkippedChanges,
 }
 
 impl SkippedChanges {
@@ -77,10 +87,34 @@ impl SkippedChanges {
         unix_ms.saturating_sub(reference_unix_ms) > Self::MAX_CLOCK_DIFFERENCE_MS
     }
 
-    fn select_key(&mut self, key: &str) {
-        if self.key != key {
-            *self = Self { key: key.into(), min_unix_ms: u64::MAX, ..Self::default() };
-        }
+    fn new(key: &str) -> Self {
+        Self { key: key.into(), min_unix_ms: u64::MAX, ..Self::default() }
+    }
+
+    /// Whether `row` is dated well after one of its successors or after `now_unix_ms`.
+    fn is_misdated(&self, row: &ObjectRow, now_unix_ms: u64) -> bool {
+        // The history also has the successors that are current, or were removed.
+        let successor_unix_ms = row.history.find_min_start_unix_ms().unwrap_or(u64::MAX);
+        let max_unix_ms = self.min_unix_ms.min(successor_unix_ms).min(now_unix_ms);
+        Self::is_well_after(row.modified_unix_ms, max_unix_ms)
+    }
+
+    /// Returns the version that may have been current at `at_unix_ms`, although by the dates the key
+    /// had no object then. Call it after the key's last visited row.
+    fn find_misdated_candidate(
+        &self,
+        reader: &Reader,
+        bucket_id: BucketId,
+        at_unix_ms: u64,
+    ) -> io::Result<Option<RestorableVersion>> {
+        let Some(version_id) = self.misdated_version_id else { return Ok(None) };
+        let object = ObjectKey { bucket_id, key: self.key.clone() };
+        let row = reader.find_version_row(&object, version_id)?.and_then(VersionRow::into_object);
+        let current = reader.find_current(&object)?;
+        let version = KeyVersion { key: object.key, version_id };
+        Ok(row
+            .is_some_and(|row| is_replaced_after(&row, current.as_ref(), at_unix_ms))
+            .then_some(RestorableVersion { version, is_certain: false }))
     }
 
     /// Takes the noncurrent versions from the newest to the oldest.
@@ -98,7 +132,7 @@ impl SkippedChanges {
         current: Option<&ObjectRow>,
         now_unix_ms: u64,
     ) -> bool {
-        // The history also has the successors that were removed, or are on an earlier page.
+        // The history also has the successors that were removed.
         let max_unix_ms = self.max_unix_ms.max(row.history.find_max_start_unix_ms().unwrap_or(0));
         let current_unix_ms = current.map(|current| current.modified_unix_ms);
         self.is_misordered
@@ -115,12 +149,22 @@ pub(crate) fn list_restorable(
     now_unix_ms: u64,
 ) -> io::Result<ScanPage<RestorableVersion>> {
     let range = Table::Versions.encode_range(bucket_id, &prefix);
-    let mut skipped = SkippedChanges::default();
-    scan_prefix(reader, range, cursor, |row_key, value, found| {
+    let RestorableCursor { row_key, mut skipped } =
+        if cursor.is_empty() { RestorableCursor::default() } else { codec::decode(&cursor)? };
+    let mut page = scan_prefix(reader, range, row_key, |row_key, value, found| {
         let row: VersionRow = codec::decode(value)?;
         let key = Table::Versions.decode_key(row_key)?;
-        skipped.select_key(&key);
+        if skipped.key != key {
+            found.extend(skipped.find_misdated_candidate(reader, bucket_id, at_unix_ms)?);
+            skipped = SkippedChanges::new(&key);
+        }
         if row.get_modified_unix_ms() > at_unix_ms {
+            if let Some(row) = row.as_object()
+                && skipped.is_misdated(row, now_unix_ms)
+                && row.history.was_noncurrent_at(at_unix_ms) != Some(true)
+            {
+                skipped.misdated_version_id = Some(row.get_version().id);
+            }
             skipped.add_version(row.get_modified_unix_ms());
             return Ok(ScanStep::Next);
         }
@@ -128,12 +172,13 @@ pub(crate) fn list_restorable(
         let next_key = encode_versions_end(&object);
         let VersionRow::Object(row) = row else { return Ok(ScanStep::Seek(next_key)) };
         let was_noncurrent = row.history.was_noncurrent_at(at_unix_ms);
+        if was_noncurrent == Some(true) {
+            return Ok(ScanStep::Seek(next_key));
+        }
+        // A key has one candidate, so that a repeated undelete does not alternate between two.
+        skipped.misdated_version_id = None;
         let current = reader.find_current(&object)?;
-        if was_noncurrent != Some(true)
-            && current.as_ref().is_none_or(|current| {
-                current.modified_unix_ms > at_unix_ms && current.value != row.value
-            })
-        {
+        if is_replaced_after(&row, current.as_ref(), at_unix_ms) {
             let is_certain = was_noncurrent.is_some()
                 && !skipped.has_wrong_time(&row, current.as_ref(), now_unix_ms)
                 && !may_have_lost_successor(reader, &object, &row, current.as_ref())?;
@@ -141,7 +186,18 @@ pub(crate) fn list_restorable(
             found.push(RestorableVersion { version, is_certain });
         }
         Ok(ScanStep::Seek(next_key))
-    })
+    })?;
+    if page.next_cursor.is_none() {
+        page.items.extend(skipped.find_misdated_candidate(reader, bucket_id, at_unix_ms)?);
+    }
+    let cursor = page.next_cursor.map(|row_key| RestorableCursor { row_key, skipped });
+    Ok(ScanPage { items: page.items, next_cursor: cursor.as_ref().map(codec::encode) })
+}
+
+/// Whether the key is deleted, or has had another value than that of `row` since after `at_unix_ms`.
+fn is_replaced_after(row: &ObjectRow, current: Option<&ObjectRow>, at_unix_ms: u64) -> bool {
+    current
+        .is_none_or(|current| current.modified_unix_ms > at_unix_ms && current.value != row.value)
 }
 
 /// Only its successor tells when a version of format 3 became noncurrent. Any sequence between its own

@@ -61,6 +61,10 @@ impl VersionHistory {
         self.0.iter().map(|period| period.start_unix_ms).max()
     }
 
+    pub(crate) fn find_min_start_unix_ms(&self) -> Option<u64> {
+        self.0.iter().map(|period| period.start_unix_ms).min()
+    }
+
     /// Returns `None` within a period that may have been merged from several.
     pub(crate) fn was_noncurrent_at(&self, unix_ms: u64) -> Option<bool> {
         let index = self.0.iter().position(|period| {

@@ -163,6 +163,64 @@ fn version_is_uncertain_if_a_fast_clock_may_have_dated_its_successor() {
     }
 }
 
+#[test]
+fn key_that_a_fast_clock_may_have_created_is_uncertain() {
+    const FAST_UNIX_MS: u64 = 3_600_000;
+    for earlier_mutations in [vec![], vec![create_chunk_put(1), Mutation::Delete]] {
+        for successor in [create_chunk_put(3), Mutation::Delete] {
+            for (created_unix_ms, expected) in [(FAST_UNIX_MS, vec![false]), (15, vec![])] {
+                let mut shard = Shard::create_versioned();
+                shard.switch_to_format_5();
+                for mutation in earlier_mutations.clone() {
+                    shard.mutate_at(1, mutation);
+                }
+                let version_id = shard.mutate_at(created_unix_ms, create_chunk_put(2));
+                assert_eq!(shard.scan_candidates(10), [], "the version is current");
+                shard.mutate_at(20, successor.clone());
+                assert_eq!(shard.scan_candidates(20), [], "the successor was current");
+                for now_unix_ms in [30, 2 * FAST_UNIX_MS] {
+                    shard.unix_time_ms = now_unix_ms;
+                    assert_eq!(shard.list_certainties(10), expected, "now_unix_ms={now_unix_ms}");
+                }
+                shard.mutate_at(2 * FAST_UNIX_MS, Mutation::RestoreVersion(version_id));
+                assert_eq!(shard.scan_candidates(10), [], "the version was restored");
+            }
+        }
+    }
+}
+
+#[test]
+fn key_that_a_fast_clock_may_have_created_is_reported_once_across_pages() {
+    const FAST_UNIX_MS: u64 = 3_600_000;
+    // A page visits 2,048 rows, and each key also has a delete marker.
+    for version_count in [1, 2046, 2047, 2048] {
+        let mut shard = Shard::create_versioned();
+        shard.switch_to_format_5();
+        let mut expected = Vec::new();
+        for key in ["first", "second"] {
+            shard.unix_time_ms = FAST_UNIX_MS;
+            let mut put_object =
+                || get_version_id(shard.mutate_key(key, Mutation::Put(Default::default())));
+            let version = KeyVersion { key: key.into(), version_id: put_object() };
+            expected.push(RestorableVersion { version, is_certain: false });
+            (1..version_count).for_each(|_| _ = put_object());
+            shard.unix_time_ms = 20;
+            shard.mutate_key(key, Mutation::Delete).unwrap();
+        }
+        let (mut items, mut next_cursor) = (Vec::new(), Some(Vec::new()));
+        while let Some(cursor) = next_cursor {
+            let scan = PrefixScan { bucket_id: BUCKET_ID, prefix: String::new(), cursor };
+            // Only the order of the dates shows that they are wrong.
+            let now_unix_ms = 2 * FAST_UNIX_MS;
+            let page: ScanPage<RestorableVersion> = shard
+                .run_query(Query::ListRestorableWithClock { scan, at_unix_ms: 10, now_unix_ms });
+            items.extend(page.items);
+            next_cursor = page.next_cursor;
+        }
+        assert_eq!(items, expected, "version_count={version_count}");
+    }
+}
+
 /// A known issue: format 3 stored the same rows as if the marker had never existed.
 #[test]
 #[should_panic(expected = "the key was deleted at that time")]
