@@ -1,7 +1,5 @@
 """`admin erase` beside webhooks and watchers, and the receipts of repeated erasures."""
 
-import contextlib
-
 import pytest
 from watch_command import start_watch
 from webhook_receiver import WebhookReceiver, get_key, set_rules
@@ -66,7 +64,7 @@ def test_only_the_dead_letters_of_erased_keys_go_and_a_refused_notice_becomes_on
     for key in f"alice/{name}", "dave/photo":
         client.put_object(Bucket=bucket, Key=key)
     cluster.wait_for_feed(bucket, lambda feed: feed["dead_letter_count"] == 2)
-    receipt = cluster.read_json("admin", "erase", f"{bucket}/alice/")
+    receipt = cluster.read_json("admin", "erase", f"{bucket}/alice/", "--delivery-timeout=1s")
     assert receipt["targets_with_a_gap"] == [receiver.name]
     assert list_files_with(cluster, name) == []
     cluster.wait_for_feed(bucket, lambda x: x["dead_letter_count"] == 2 and not x["lag_seconds"])
@@ -78,11 +76,6 @@ def test_only_the_dead_letters_of_erased_keys_go_and_a_refused_notice_becomes_on
     assert list_notices(receiver) == {"groupstore:Erasure"}
 
 
-class DroppedEventError(AssertionError):
-    """The known issue itself, and no failure of a test's set-up."""
-
-
-@pytest.mark.xfail(raises=DroppedEventError, strict=False, reason="known issue")
 def test_a_dead_letter_of_an_erased_key_gets_the_delivery_timeout(
     cluster, client, bucket, receiver
 ):
@@ -92,16 +85,29 @@ def test_a_dead_letter_of_an_erased_key_gets_the_delivery_timeout(
     cluster.wait_for_feed(bucket, lambda x: x["dead_letter_count"] and not x["lag_seconds"])
     options = ["--delivery-timeout=1h", "--no-wait"]
     erasure_id = cluster.read_json("admin", "erase", f"{bucket}/alice/", *options)["id"]
+
+    def get_erasure():
+        return cluster.read_json("admin", "get-erasure", erasure_id)
+
     # An erasure that waits for the receiver stays in that state.
-    with contextlib.suppress(TimeoutError):
-        wait_until(
-            lambda: cluster.read_json("admin", "get-erasure", erasure_id)["state"] != "removing", 60
-        )
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: get_erasure()["state"] != "removing", 10)
     receiver.status = 200
     cluster.run("admin", "retry-dead-letters", bucket, "--target", receiver.name).check_returncode()
     cluster.wait_until_caught_up(bucket)
-    if not receiver.list_records():
-        raise DroppedEventError("the erasure removed the events before delivery_timeout=1h")
+    names = [record["eventName"] for record in receiver.list_records()]
+    assert names == ["ObjectCreated:Put", "ObjectRemoved:Delete"]
+    wait_until(lambda: get_erasure()["state"] != "removing", 60)
+    assert get_erasure()["targets_with_a_gap"] == []
+    assert list_notices(receiver) == set()
+
+
+def test_the_dead_letter_of_another_key_delays_no_erasure(cluster, client, bucket, receiver):
+    receiver.status = 500
+    client.put_object(Bucket=bucket, Key="dave/photo")
+    cluster.wait_for_feed(bucket, lambda x: x["dead_letter_count"] and not x["lag_seconds"])
+    receipt = cluster.read_json("admin", "erase", f"{bucket}/alice/", "--delivery-timeout=1h")
+    assert receipt["targets_with_a_gap"] == []
 
 
 def test_a_watch_cursor_continues_with_the_other_keys(cluster, client, bucket):

@@ -22,7 +22,7 @@ use groupstore_index::queries::GetVersion;
 use groupstore_types::{BucketId, ObjectKey, ShardId, codec};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::consumer::run_action;
 use crate::replication::{
@@ -41,6 +41,8 @@ const FULL_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 /// The pause before an erasure that needs its target is attempted again.
 const UNLISTED_KEY_DELAY: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// The pause between two searches of the dead letters, as a multiple of their duration.
+const LETTER_SEARCH_PAUSE_FACTOR: u32 = 8;
 /// A watcher holds its own cursor, so it gets this long to read the deletions.
 const WATCHER_DELAY: Duration = Duration::from_secs(1);
 
@@ -261,11 +263,7 @@ impl ShardErasure<'_> {
         if last_sequence > Sequence(0) {
             sleep(WATCHER_DELAY).await;
         }
-        let mut late_targets = self.list_late_targets(last_sequence, head).await?;
-        while !late_targets.is_empty() && Instant::now() < wait_deadline {
-            sleep(PROGRESS_INTERVAL).await;
-            late_targets = self.list_late_targets(last_sequence, head).await?;
-        }
+        let late_targets = self.wait_for_targets(last_sequence, head, wait_deadline).await?;
         let mut position = Some(Sequence(0));
         while let Some(page) = self.read_erased_entries(&mut position, last_sequence).await? {
             for late in self.list_subscriptions().filter(|x| late_targets.contains(&x.target_name))
@@ -550,6 +548,38 @@ impl ShardErasure<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Waits until no target is late or has a dead letter of an erased key, or until `wait_deadline`.
+    /// Returns the last result of [`Self::list_late_targets`].
+    async fn wait_for_targets(
+        &self,
+        last_sequence: Sequence,
+        head: Sequence,
+        wait_deadline: Instant,
+    ) -> Result<Vec<String>, ExecuteError> {
+        loop {
+            let late_targets = self.list_late_targets(last_sequence, head).await?;
+            let start = Instant::now();
+            // A change becomes a dead letter as the cursor passes it, so the cursors are read first.
+            if start >= wait_deadline
+                || late_targets.is_empty() && !self.has_erased_letters().await?
+            {
+                return Ok(late_targets);
+            }
+            let pause = PROGRESS_INTERVAL.max(start.elapsed() * LETTER_SEARCH_PAUSE_FACTOR);
+            sleep_until(wait_deadline.min(Instant::now() + pause)).await;
+        }
+    }
+
+    async fn has_erased_letters(&self) -> Result<bool, ExecuteError> {
+        for subscription in self.list_subscriptions() {
+            let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
+            if self.read_erased_letters(&mut reader, get_letter_key).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The targets that have not read `last_sequence`, or are still copying a change up to `head`.
