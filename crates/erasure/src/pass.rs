@@ -6,15 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch};
+use groupstore_index::erasure::ListDiscardedBlobs;
+use groupstore_index::protocol::{Command, Receipt};
 use groupstore_maintenance::protocol::EraseDeadRecords;
 use groupstore_maintenance::{
     MaintenanceError, MaintenanceIndex, ReleaseBarrier, erase_dead_records, list_unreached_nodes,
     run_store_passes, wait_for_running_copies,
 };
 use groupstore_runtime::metrics::get_event_counter;
-use groupstore_types::DiskId;
+use groupstore_types::{DiskId, ShardId};
 use tokio::time::sleep;
 
 use crate::error::Result;
@@ -41,6 +44,8 @@ impl Pass<'_> {
             get_event_counter("requested_erasure_pass").inc();
             let environment = self.controller.rpc_client().environment();
             let request_id = environment.generate_in_range(0..u64::MAX);
+            let shard_ids = self.index.client.list_shards();
+            try_join_all(shard_ids.map(|id| self.remove_discarded_blobs(id))).await?;
             wait_for_running_copies(self.controller.rpc_client(), &self.get_map()).await?;
             let gap_disks = self.wait_for_releases().await?;
             let request = EraseDeadRecords { request_id, gap_disks };
@@ -72,6 +77,24 @@ impl Pass<'_> {
         let hold = map.reclamation_hold.clone().map(MaintenanceError::ReclamationHeld);
         (self.set_blocker)(hold.map(|error| error.to_string()).or(blockers.pop()));
         sleep(POLL_INTERVAL).await;
+    }
+
+    /// A PUT that was a duplicate or failed may have stored chunks of an erased key after its removal.
+    /// The prefixes are deleted by now, so this covers all keys.
+    async fn remove_discarded_blobs(&self, shard_id: ShardId) -> Result {
+        let index = &self.index.client;
+        let mut next_cursor = Some(Vec::new());
+        while let Some(cursor) = next_cursor {
+            let page =
+                index.query(shard_id, ListDiscardedBlobs { cursor }, start_deadline()).await?;
+            next_cursor = page.next_cursor;
+            if !page.items.is_empty() {
+                let command = Command::FinishTasks(page.items);
+                let finish_tasks = || index.run_command(shard_id, &command, start_deadline());
+                while finish_tasks().await?? == Receipt::CleanupPending {}
+            }
+        }
+        Ok(())
     }
 
     /// Returns the lost and evacuated disks that have missed a release.

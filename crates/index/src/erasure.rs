@@ -169,6 +169,13 @@ pub struct GetPrefixRows(pub Vec<PrefixDigest>);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FindOpenErasures(pub Vec<ErasureKey>);
 
+/// The cleanup tasks of the blobs of [`protocol::Command::DiscardBlob`], in all buckets.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListDiscardedBlobs {
+    /// Empty for the first page.
+    pub cursor: Vec<u8>,
+}
+
 macro_rules! define_queries {
     ($($name:ident -> $response:ty,)+) => {
         #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -200,6 +207,7 @@ define_queries! {
     ListPrefixTasks -> ScanPage<PrefixTask>,
     GetPrefixRows -> Vec<Option<PrefixRow>>,
     FindOpenErasures -> Vec<ErasureKey>,
+    ListDiscardedBlobs -> ScanPage<CleanupKey>,
 }
 
 impl ListVersionPages {
@@ -229,7 +237,9 @@ impl ListPrefixTasks {
             let object = match codec::decode(value)? {
                 CleanupTask::AbortUpload(object) => Some(object),
                 // The blobs of one task belong to one key, and the first is removed last.
-                CleanupTask::AbortBlob | CleanupTask::RemoveBlobs(_) => {
+                CleanupTask::AbortBlob
+                | CleanupTask::RemoveBlobs(_)
+                | CleanupTask::RemoveDiscardedBlob => {
                     let blob: Option<BlobRow> = reader.get(&encode_blob_key(BlobId(key.id)))?;
                     blob.map(|blob| blob.object)
                 }
@@ -250,6 +260,18 @@ impl ListPrefixTasks {
                 {
                     found.push(PrefixTask { prefix_index: None, key });
                 }
+            }
+            Ok(ScanStep::Next)
+        })
+    }
+}
+
+impl ListDiscardedBlobs {
+    fn run(self, reader: &Reader) -> io::Result<ScanPage<CleanupKey>> {
+        let range = vec![CLEANUP_TAG]..vec![CLEANUP_TAG + 1];
+        scan_prefix(reader, range, self.cursor, |row_key, value, found| {
+            if let CleanupTask::RemoveDiscardedBlob = codec::decode(value)? {
+                found.push(decode_cleanup_key(row_key)?);
             }
             Ok(ScanStep::Next)
         })

@@ -29,6 +29,7 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         | Command::ReserveVersion { .. }
         | Command::StoreDataKey(_) => SpaceLevel::Normal,
         Command::AbortBlob(_)
+        | Command::DiscardBlob(_)
         | Command::AdvanceBucket { .. }
         | Command::ExpireObjects { .. }
         | Command::Expire { .. }

@@ -33,7 +33,7 @@ pub enum Command {
     },
     /// Adds a chunk row to an open blob, in any order. The first one opens the blob.
     AppendChunk { owner: ChunkOwner, chunk: Chunk },
-    /// Releases a blob if it is still open.
+    /// [`Command::DiscardBlob`] whose task an erasure's pass does not recognize. Only in logs.
     AbortBlob(BlobId),
     /// Takes effect only if `state` is above the shard's.
     AdvanceBucket { bucket_id: BucketId, state: BucketState },
@@ -94,6 +94,9 @@ pub enum Command {
     ReserveVersion { object: ObjectKey, nonce: u64 },
     /// Removes the versions and parts that contain a lost chunk.
     RemoveAndReportUnreadable(crate::maintenance::UnreadableRemoval),
+    /// Releases a blob if it is still open. Its closed row rejects the chunks that are on their way,
+    /// for the download grace or until an erasure's pass.
+    DiscardBlob(BlobId),
 }
 
 /// A change that is applied at most once per request ID.

@@ -2,6 +2,7 @@
 
 By default, an erased PUT of 9 MiB is resent in the state `removed`, and is a duplicate.
 With --running, such a PUT begins before the erasure, continues in that state, and fails.
+With --running --unfinished, it continues in that state, and has not ended at the receipt.
 With --control, neither happens.
 """
 
@@ -34,7 +35,7 @@ def check_erasure(directory, is_control):
             time.sleep(1)
         else:
             assert cluster.send_request("PUT", PATH, body, headers)[0] == 200
-        arguments = ("admin", "erase", "photos/users/42/", "--no-wait", "--deadline=15s")
+        arguments = ("admin", "erase", "photos/users/42/", "--no-wait")
         erasure_id = json.loads(cluster.run_command(*arguments).stdout)["id"]
 
         def get_state():
@@ -44,13 +45,18 @@ def check_erasure(directory, is_control):
 
         wait_until(lambda: get_state() != "removing")
         outcome = None
-        if is_running and not is_control:
+        if "--unfinished" in sys.argv and not is_control:
+            connection.send(body[6 * MIB : -1])
+            time.sleep(1)
+        elif is_running and not is_control:
             connection.send(body[6 * MIB :])
             response = connection.getresponse()
             outcome = response.status, response.read()[38:200]
         elif not is_control:
             outcome = cluster.send_request("PUT", PATH, body, headers)[0]
         assert get_state() == "removed", "the pass must start after the PUT has ended"
+        # This starts the pass that both erasures share.
+        cluster.run_command("admin", "erase", "photos/absent/").check_returncode()
         wait_until(lambda: get_state() == "erased")
         key_count = client.list_objects_v2(Bucket="photos")["KeyCount"]
         paths = [

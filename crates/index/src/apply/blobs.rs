@@ -142,6 +142,13 @@ impl Applier<'_, '_> {
         Ok(())
     }
 
+    pub(super) fn discard_blob(&mut self, blob_id: BlobId) -> io::Result<()> {
+        if self.close_blob(blob_id)? {
+            self.schedule_task(blob_id.0, &CleanupTask::RemoveDiscardedBlob);
+        }
+        Ok(())
+    }
+
     /// Gives an inline chunk rows of its own, where its owner alone finds it. Returns whether
     /// `content` changed. The caller must replace the row that held the chunk.
     pub(super) fn move_inline_chunk(

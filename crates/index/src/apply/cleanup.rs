@@ -82,6 +82,9 @@ impl Applier<'_, '_> {
                 }
                 return Ok(blob_ids.is_empty());
             }
+            CleanupTask::RemoveDiscardedBlob => {
+                return Ok(self.remove_last_chunk(BlobId(id))? == 0);
+            }
             CleanupTask::RemoveParts { max_part_number, used_part_numbers } => {
                 let row_key = encode_part_key(UploadId(id), *max_part_number);
                 if let Some(part) = self.transaction.get::<PartRow>(&row_key)? {

@@ -119,6 +119,7 @@ impl<'a, 'store> Applier<'a, 'store> {
                 return self.reserve_version(&object, nonce);
             }
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
+            Command::DiscardBlob(blob_id) => self.discard_blob(blob_id)?,
             Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms } => {
                 let target = ExpiryTarget::CurrentOfFormat3;
                 let filter = Default::default();

@@ -283,4 +283,6 @@ pub(crate) enum CleanupTask {
         max_part_number: u16,
         used_part_numbers: Vec<u16>,
     },
+    /// No object or part has referred to the blob, so no download needs it.
+    RemoveDiscardedBlob,
 }

@@ -1,11 +1,11 @@
-use groupstore_index::erasure::{ListPrefixTasks, PrefixSet, PrefixTask};
+use groupstore_index::erasure::{ListDiscardedBlobs, ListPrefixTasks, PrefixSet, PrefixTask};
 use groupstore_index::maintenance;
 use groupstore_index::protocol::{
     Command, Completion, IndexedChunk, Mutation, NewPart, Outcome, Query, Receipt, Rejection,
 };
 use groupstore_index::queries::ShardQuery;
 use groupstore_index::rows::{
-    BlobExtent, CleanupKind, Content, MAX_FIXED_INLINE_LENGTH, ObjectValue, UploadId,
+    BlobExtent, CleanupKey, CleanupKind, Content, MAX_FIXED_INLINE_LENGTH, ObjectValue, UploadId,
 };
 use groupstore_index::scan::ScanPage;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, DataKeyId, Layout};
@@ -198,6 +198,8 @@ fn finishing_the_tasks_of_a_prefix_removes_its_uploads_and_blobs_at_any_age() {
     let upload_id = shard.create_upload();
     shard.put_part(3, upload_id, 1).unwrap();
     shard.append_chunks(4, 0..2);
+    shard.append_chunks(5, 0..2);
+    shard.run_command(Command::DiscardBlob(BlobId([5; 16]))).unwrap();
     let row_count = shard.count_rows(BLOB_ROW_TAGS);
     for (prefix, expected_row_count) in [("other", row_count), ("pho", 0)] {
         for _ in 0..3 {
@@ -209,6 +211,39 @@ fn finishing_the_tasks_of_a_prefix_removes_its_uploads_and_blobs_at_any_age() {
         }
         assert_eq!(shard.count_rows(BLOB_ROW_TAGS), expected_row_count, "prefix={prefix}");
     }
+}
+
+#[test]
+fn only_a_blob_that_no_object_had_is_listed_as_discarded() {
+    let mut shard = Shard::default();
+    // An overwritten blob, a current one, a discarded one and an open one.
+    for (number, chunk_count) in [(1, 2), (2, 2), (3, 600), (4, 2)] {
+        shard.append_chunks(number, 0..chunk_count);
+    }
+    for number in [1, 2] {
+        shard.put_blob(number, 2).unwrap();
+    }
+    for number in [1, 2, 3, 3] {
+        shard.run_command(Command::DiscardBlob(BlobId([number; 16]))).unwrap();
+    }
+    assert_eq!(shard.put_blob(3, 600), Err(Rejection::BlobClosed));
+    let page: ScanPage<CleanupKey> =
+        shard.run_query(ListDiscardedBlobs { cursor: vec![] }.into_query());
+    assert_eq!(Vec::from_iter(page.items.iter().map(|key| key.id)), [[3; 16]]);
+    let command = Command::FinishTasks(page.items);
+    while shard.run_command(command.clone()) == Ok(Receipt::CleanupPending) {}
+    assert_eq!([b"b", b"c"].map(|tag| shard.count_rows(tag)), [3, 6]);
+}
+
+#[test]
+fn discarded_blob_is_removed_after_the_grace_period() {
+    let mut shard = Shard::default();
+    shard.append_chunks(1, 0..2);
+    shard.run_command(Command::DiscardBlob(BlobId([1; 16]))).unwrap();
+    shard.run_cleanup(1, MIN_AGE_MS - 1);
+    assert_eq!(shard.count_rows(b"c"), 2);
+    shard.run_cleanup(1, 1);
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
 }
 
 #[test]
