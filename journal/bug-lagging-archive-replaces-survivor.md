@@ -11,9 +11,7 @@ the file, however, and a backlog takes several frames.
 **Fix.** A survivor that knows the archive's last index as committed has all of it, and is taken, unless a recovery has raised the
 archive's term since. Otherwise the term decides, because the survivor's later entries may never have been committed.
 
-**Not covered.** If the interrupted backlog ends among the survivor's last few entries, whose commit it has not recorded, the archive is taken.
-A frame lacks the term of its last entry, so that looks the same as entries that a later leader has replaced. The unit test
-`survivor_is_preferred_to_a_backlog_that_ends_among_its_last_entries` is expected to fail.
+That left [a backlog that ends among the survivor's last entries](bug-backlog-ends-among-last-entries.md).
 
 **Cost.** None.
 

@@ -34,8 +34,11 @@ pub enum Frame {
     Rows(Rows),
     /// Ends a snapshot, which is consistent once the changes up to this position are applied to it.
     SnapshotEnd(Position),
-    /// Each transaction is an encoded list of [`groupstore_consensus::RowChange`].
-    Changes { first_index: u64, end: Position, transactions: Vec<Bytes> },
+    /// [`Self::Changes`] as format 4 stores it. [`FileCipher::open_frame`] converts it.
+    ChangesWithoutTerm { first_index: u64, end: Position, transactions: Vec<Bytes> },
+    /// Each transaction is an encoded list of [`groupstore_consensus::RowChange`]. `end_term` is the
+    /// term of the entry at `end`, which can be lower than that of the file's writer.
+    Changes { first_index: u64, end: Position, end_term: Option<u64>, transactions: Vec<Bytes> },
 }
 
 fn compute_hmac(key: &[u8; 32], message: &[u8]) -> hmac::Tag {
@@ -95,7 +98,12 @@ impl FileCipher {
         let nonce = Nonce::assume_unique_for_key(*header.last_chunk()?);
         let mut buffer = sealed.to_vec();
         let plaintext = self.0.open_in_place(nonce, Aad::from(offset.to_le_bytes()), &mut buffer);
-        codec::decode(plaintext.ok()?).ok()
+        Some(match codec::decode(plaintext.ok()?).ok()? {
+            Frame::ChangesWithoutTerm { first_index, end, transactions } => {
+                Frame::Changes { first_index, end, end_term: None, transactions }
+            }
+            frame => frame,
+        })
     }
 
     /// Whether a valid frame starts anywhere in `bytes`, which were read at `offset`.

@@ -165,7 +165,7 @@ impl FileReader {
             match frame {
                 Frame::Rows(_) => {}
                 Frame::SnapshotEnd(_) => break,
-                Frame::Changes { end, .. } => {
+                Frame::Changes { end, .. } | Frame::ChangesWithoutTerm { end, .. } => {
                     file_end.acknowledged_index = file_end.last_index;
                     file_end.last_index = end.index;
                 }

@@ -197,6 +197,19 @@ impl Method for CreateReplicas {
     type Response = ();
 }
 
+/// The response is `None` unless the node's replica of the group has an entry at `index`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetEntryTerm {
+    pub group_id: RaftGroupId,
+    pub index: u64,
+}
+
+impl Method for GetEntryTerm {
+    const ID: u16 = 0x0209;
+    const LANE: Lane = Lane::Control;
+    type Response = Option<u64>;
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetStatus;
 

@@ -86,13 +86,13 @@ pub(crate) async fn read_archived_controller(
     client: &Client,
     mut addresses: Vec<String>,
     mirror_address: Option<&str>,
-    is_newer: impl Fn(&ArchivedGroup) -> bool,
+    is_newer: impl AsyncFn(&ArchivedGroup) -> Result<bool, Error>,
 ) -> Result<(Archive, Option<ControllerRows>), Error> {
     // The archived map can name further storage nodes, and those can hold a later archive.
     loop {
         let archive = Archive::discover(client, &addresses, mirror_address).await?;
         let mut group = archive.open_group(CONTROLLER_RAFT_GROUP_ID).await?;
-        if !is_newer(&group) {
+        if !is_newer(&group).await? {
             return Ok((archive, None));
         }
         let rows = ControllerRows::load(async || Ok(group.read_rows().await?)).await?;

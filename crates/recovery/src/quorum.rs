@@ -44,6 +44,7 @@ pub struct Survivors {
     pub(crate) nodes: Vec<(Peer, Vec<ReplicaStatus>)>,
 }
 
+#[derive(Clone)]
 pub struct LostQuorum {
     pub group_id: RaftGroupId,
     pub voter_count: usize,

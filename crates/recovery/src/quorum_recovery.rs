@@ -14,6 +14,7 @@ use futures::{StreamExt, stream};
 use groupstore_archive::{Archive, ArchivedGroup};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::protocol::GetEntryTerm;
 use groupstore_consensus::recovery::{
     RaftGroupExport, RaftGroupImport, TERM_MARGIN, force_membership,
 };
@@ -72,6 +73,26 @@ fn is_archive_ahead(writer_term: u64, last_index: u64, quorum: &LostQuorum) -> b
     (writer_term, last_index) > quorum.last_entry && !is_contained
 }
 
+/// Returns `quorum` with the highest commit index that is known. The survivor's own is behind, but the
+/// archive has only committed entries, and two logs with the same term at an index are equal up to it.
+async fn confirm_commit_index(
+    client: &Client,
+    group: &ArchivedGroup,
+    quorum: &LostQuorum,
+    range_number: u64,
+) -> Result<LostQuorum, Error> {
+    let mut quorum = quorum.clone();
+    let request = GetEntryTerm { group_id: quorum.group_id, index: group.get_last_index() };
+    if let Some(term) = group.get_last_entry_term()
+        && request.index > quorum.commit_index
+        && compute_range_number(group.get_recovery_id()) == range_number
+        && client.call(&quorum.source.address, &request, compute_deadline()).await? == Some(term)
+    {
+        quorum.commit_index = request.index;
+    }
+    Ok(quorum)
+}
+
 impl QuorumRecovery {
     /// Continues every group from its survivors, unless [`Self::compare_archive`] is called.
     /// `disk` must be empty.
@@ -104,23 +125,23 @@ impl QuorumRecovery {
         let Discovery { archive, map, mut range_number } =
             self.discover_archive(mirror_address).await?;
         self.missing_node_names = archive.list_missing_nodes(&map)?;
-        let disk = &*self.disk;
-        let copy_if_newer = async |quorum: &LostQuorum, range_number| {
+        let (client, disk) = (self.survivors.controller.rpc_client(), &*self.disk);
+        let copy_if_newer = async |quorum: &mut LostQuorum, range_number| {
             let group = archive.open_group(quorum.group_id).await?;
+            *quorum = confirm_commit_index(client, &group, quorum, range_number).await?;
             if !is_archive_newer(&group, quorum, range_number) {
                 return Ok(None);
             }
             copy_opened_group(group, quorum.group_id, disk, report_progress).await.map(Some)
         };
         let mut copies = Vec::new();
-        if let Some(quorum) = self.find_controller_quorum()
+        let mut shards = self.quorums.iter_mut().peekable();
+        if let Some(quorum) = shards.next_if(|quorum| quorum.group_id == CONTROLLER_RAFT_GROUP_ID)
             && let Some(copy) = copy_if_newer(quorum, range_number).await?
         {
             range_number = range_number.max(compute_range_number(copy.recovery_id));
             copies.push(copy);
         }
-        let shards =
-            self.quorums.iter().filter(|quorum| quorum.group_id != CONTROLLER_RAFT_GROUP_ID);
         let results = stream::iter(shards)
             .map(async |quorum| (quorum.group_id, copy_if_newer(quorum, range_number).await));
         for (group_id, result) in results.buffered(MAX_CONCURRENT_GROUPS).collect::<Vec<_>>().await
@@ -158,7 +179,10 @@ impl QuorumRecovery {
         let DirectoryRegistration { recovery_id, .. } = rows.run_query(RECOVERY_ID_QUERY)?;
         let range_number = compute_range_number(recovery_id);
         let map = rows.query_map()?;
-        let is_newer = |group: &ArchivedGroup| is_archive_newer(group, quorum, range_number);
+        let is_newer = async |group: &ArchivedGroup| {
+            let quorum = confirm_commit_index(client, group, quorum, range_number).await?;
+            Ok(is_archive_newer(group, &quorum, range_number))
+        };
         let (archive, rows) = read_archived_controller(
             client,
             list_storage_addresses(&map),
@@ -253,34 +277,5 @@ impl QuorumRecovery {
         let (term, index) = (copy.term, copy.last_index);
         Ok(RaftGroupImport::start_replacement(client, quorum.group_id, &voters, term, index)
             .await?)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use groupstore_consensus::protocol::Peer;
-    use groupstore_types::NodeId;
-
-    use super::*;
-
-    /// The leader of term 6 has the survivor's 100 entries of term 5, and is lost during their archiving.
-    #[test]
-    #[should_panic = "known issue: the archive replaces a survivor that has all of it"]
-    fn survivor_is_preferred_to_a_backlog_that_ends_among_its_last_entries() {
-        let source = Peer { node_id: NodeId(1), address: "index-0".into() };
-        let quorum = LostQuorum {
-            group_id: RaftGroupId(1),
-            voter_count: 3,
-            surviving_voters: vec![source.clone()],
-            source,
-            last_entry: (5, 100),
-            commit_index: 90,
-        };
-        assert!(!is_archive_ahead(6, 90, &quorum), "the survivor has committed last_index=90");
-        assert!(is_archive_ahead(6, 101, &quorum), "the survivor lacks last_index=101");
-        assert!(
-            !is_archive_ahead(6, 95, &quorum),
-            "known issue: the archive replaces a survivor that has all of it"
-        );
     }
 }

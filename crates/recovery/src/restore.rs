@@ -106,7 +106,7 @@ impl Backup {
         let mut addresses = list_storage_addresses(&self.read_map().await?);
         addresses.extend_from_slice(storage_addresses);
         let (archive, rows) =
-            read_archived_controller(client, addresses, mirror_address, |_| true).await?;
+            read_archived_controller(client, addresses, mirror_address, async |_| Ok(true)).await?;
         let rows = rows.expect("every archive counts as newer");
         let own_entries = self.read_catalog().await?.data_keys;
         let entries: Vec<DataKeyEntry> =

@@ -165,6 +165,7 @@ impl Archive {
             recovery_id: snapshot.lineage.recovery_id,
             is_rolled_back: false,
             term: snapshot.number.term,
+            last_entry_term: None,
             is_outdated: false,
             omits_changes: false,
             has_invalid_end: false,
@@ -222,6 +223,7 @@ pub struct ArchivedGroup {
     recovery_id: Option<u64>,
     is_rolled_back: bool,
     term: u64,
+    last_entry_term: Option<u64>,
     is_outdated: bool,
     omits_changes: bool,
     has_invalid_end: bool,
@@ -269,6 +271,11 @@ impl ArchivedGroup {
     /// The term of the last leader that archived a change.
     pub fn get_term(&self) -> u64 {
         self.term
+    }
+
+    /// The term of the entry at [`Self::get_last_index`], unless a snapshot or a frame of format 4 ends there.
+    pub fn get_last_entry_term(&self) -> Option<u64> {
+        self.last_entry_term
     }
 
     /// The log index of the last archived change.

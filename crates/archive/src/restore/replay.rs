@@ -158,7 +158,7 @@ impl<'a> Replay<'a> {
             let mut reader = FileReader::new(self.client, file, copies, REQUEST_TIMEOUT)?;
             let mut file_index = file.start_index;
             while let Some(frame) = reader.read_frame().await? {
-                let Frame::Changes { first_index, end, transactions } = frame else {
+                let Frame::Changes { first_index, end, end_term, transactions } = frame else {
                     return Err(reader.describe_damage());
                 };
                 if end.index > max_index {
@@ -175,6 +175,7 @@ impl<'a> Replay<'a> {
                     self.term = self.term.max(file.number.term);
                     (group.recovery_id, group.term, group.position) =
                         (lineage.recovery_id, self.term, end);
+                    group.last_entry_term = end_term;
                 }
             }
             if reader.has_invalid_end() && file_index == self.end.index {

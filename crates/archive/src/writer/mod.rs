@@ -418,8 +418,12 @@ impl Writer {
                 elapsed_ms: changes.elapsed_ms,
                 unix_time_ms: self.get_unix_time_ms(),
             };
-            let first_index = changes.first_index;
-            let frame = Frame::Changes { first_index, end, transactions: changes.transactions };
+            let frame = Frame::Changes {
+                first_index: changes.first_index,
+                end,
+                end_term: Some(changes.last_entry.term),
+                transactions: changes.transactions,
+            };
             let had_only_headroom = self.has_only_headroom(map);
             if let Err(error) = self.append_changes(map, &frame).await {
                 // No snapshot continues before a flush succeeds, so it would keep its space forever.

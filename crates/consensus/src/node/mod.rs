@@ -38,8 +38,8 @@ use crate::memory::{MemoryPool, ReplicaQuota};
 use crate::peers::Peers;
 use crate::proposals::Call;
 use crate::protocol::{
-    CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership, GetStatus,
-    NodeStatus, Operation, Peer, RaftGroupError, ReportUnreachable,
+    CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership,
+    GetEntryTerm, GetStatus, NodeStatus, Operation, Peer, RaftGroupError, ReportUnreachable,
 };
 use crate::queries::QueryRunner;
 use crate::recovery::{ExportService, ImportRows, InitialState, ReadExport};
@@ -292,6 +292,9 @@ impl ConsensusNode {
         });
         self.add_rebuild_handler(router);
         self.add_driver_handler(router, |driver, GetStatus| driver.get_status());
+        self.add_driver_handler(router, |driver, GetEntryTerm { group_id, index }| {
+            driver.replicas.activate(group_id)?.find_entry_term(index)
+        });
         let driver = self.driver.clone();
         router.add_handler(move |request: Request<FindLeader>, responder| {
             driver.submit_task(|driver| driver.accept_leader_request(request.message, responder));

@@ -31,6 +31,11 @@ impl Replica {
         }
     }
 
+    pub fn find_entry_term(&self, index: u64) -> Option<u64> {
+        // Raft returns 0 for an index outside the log.
+        self.node.raft.raft_log.term(index).ok().filter(|term| *term > 0)
+    }
+
     fn describe_follower(&self, node_id: NodeId) -> Option<FollowerStatus> {
         let raft = &self.node.raft;
         let is_follower = self.leader_term.is_some() && node_id.0 != raft.id;

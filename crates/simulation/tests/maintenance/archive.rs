@@ -128,7 +128,7 @@ fn rotate_data_key(cluster: &Cluster) {
     let _: Vec<DataKeyEntry> = cluster.hosts.run(rotate).unwrap();
 }
 
-fn is_indexed(cluster: &Cluster, body: &Body) -> bool {
+pub fn is_indexed(cluster: &Cluster, body: &Body) -> bool {
     let index = MaintenanceIndex::for_operator(cluster.index.clone());
     cluster.hosts.run(index.find_chunk(&body.owner)).unwrap().is_some()
 }

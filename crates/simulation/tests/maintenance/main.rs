@@ -6,6 +6,7 @@ mod erasure;
 mod foreign_index;
 mod full_archive;
 mod harness;
+mod quorum_source;
 mod reclamation;
 mod recovery;
 mod releases;
