@@ -1,4 +1,4 @@
-# On full disks, the archive can give up two of its three copies (open)
+# On full disks, the archive gave up two of its three copies
 
 **Found by** an independent tester, a model, in [the fix of the full cluster's stall](bug-full-cluster-stalls-with-node-down.md), which introduced it.
 
@@ -7,7 +7,12 @@ If the index and the last copy's node are lost before a new snapshot fits, a res
 
 **Cause.** `remove_first_copies` takes the available disk with the lowest ID. It cannot tell whether a disk that is down still has its copy.
 
-**Not fixed.** Requiring all disks is the earlier rule, with which one node that is down stopped all uploads for good, in 3 of 32 runs. That bug needs fewer faults, so its fix stays.
-A durable record of the removal would tell the two states apart, but needs space on full disks or a new controller command. That was not tried.
+**Fix.** The controller records the disk before its copy is removed. For that snapshot, every leader then removes copies only from that disk, also after a restart.
+The record ends once the disk is lost, since its space can then never take the new snapshot.
 
-**Test,** expected to fail: `tests/cases/known/full_archive_gives_up_two_copies.py`.
+Requiring all disks is the earlier rule, with which one node that was down stopped all uploads for good, in 3 of 32 runs. A marker file on the other disks was rejected,
+because a full file system can refuse even an empty file.
+
+**Cost.** One controller command, query and row. If the selected disk goes down before the new snapshot is committed, and no other has room, nothing is freed until it returns or is marked as lost.
+
+**Tests.** `archive_gives_up_a_second_copy_only_once_the_disk_of_the_first_is_lost` in `crates/simulation/tests/maintenance/full_archive.rs`, and the case `known/full_archive_gives_up_two_copies`.

@@ -4,6 +4,7 @@
 //! cache what they read from it, and keep serving while it is unavailable.
 
 pub mod archive_links;
+pub mod archive_removals;
 mod archive_space;
 mod bootstrap;
 pub mod catalog;

@@ -58,6 +58,8 @@ pub enum Command {
     Erasure(crate::erasures::Command),
     /// Links the latest recovery, unless it has a link. Returns `()`.
     RecordArchiveLink(crate::archive_links::ArchiveLink),
+    /// Returns the [`DiskId`] that may give up its copy, which is that of an earlier record if there is one.
+    RecordCopyRemoval(crate::archive_removals::CopyRemoval),
 }
 
 /// Describes the latest complete backup.
@@ -87,6 +89,8 @@ pub enum Query {
     /// Returns `Option<BackupRecord>`.
     GetLatestBackup,
     Erasure(crate::erasures::Query),
+    /// Returns the `Option<DiskId>` of [`Command::RecordCopyRemoval`].
+    FindCopyRemoval(crate::archive_removals::SnapshotId),
 }
 
 /// What the controller knows about one storage directory, read from one snapshot.

@@ -12,6 +12,7 @@
 //! | `s` | [`BackupRecord`] |
 //! | `t` to `w` | the [`erasures`] |
 //! | `x` | [`IndexId`] |
+//! | `y`, group ID | [`archive_removals::CopyRemoval`] |
 
 use std::io;
 
@@ -27,7 +28,10 @@ use crate::membership::{Counters, mark_evacuated, raise_identifier};
 use crate::placement::{describe_peer, set_index_nodes};
 use crate::protocol::{BackupRecord, Command, DirectoryRegistration, Query, Rejection};
 use crate::rejection::{encode_rejection, encode_success};
-use crate::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, Registration, Role, archive_links, erasures};
+use crate::{
+    CONTROLLER_RAFT_GROUP_ID, ClusterMap, Registration, Role, archive_links, archive_removals,
+    erasures,
+};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
@@ -71,6 +75,10 @@ impl StateMachine for ControllerStateMachine {
             Query::GetDiskLocations { node_ids } => read_locations(reader, node_ids)?,
             Query::GetLatestBackup => {
                 encode_success(reader.get::<BackupRecord>(LATEST_BACKUP_KEY)?)
+            }
+            Query::FindCopyRemoval(snapshot_id) => {
+                let map = require_map(reader.get(MAP_KEY)?)?;
+                encode_success(archive_removals::find_removal(reader, &map, snapshot_id)?)
             }
             Query::GetIncarnationFloor => encode_success(counters.incarnation_floor),
             Query::FindDirectory { directory_id } => {
@@ -142,6 +150,10 @@ fn apply_command(
                 archive_links::record_link(transaction, recovery_id, link)?;
             }
             encode_success(())
+        }
+        Command::RecordCopyRemoval(removal) => {
+            let map = load_map(transaction)?;
+            encode_success(archive_removals::record_removal(transaction, &map, removal)?)
         }
         Command::RecordBackup(record) => {
             transaction.put(LATEST_BACKUP_KEY.to_vec(), &record);

@@ -2,16 +2,21 @@
 //!
 //! Invariant: a copy is given up only if a disk with a higher ID has one that is at least as long. So
 //! leaders that do this at the same time leave a whole copy, whichever disks each of them reaches.
+//! The controller records the disk first, so that no leader gives up a second copy while that disk is down.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use groupstore_controller::ClusterMap;
+use groupstore_controller::archive_removals::{CopyRemoval, SnapshotId};
+use groupstore_controller::protocol::{Command, Query};
 use groupstore_runtime::metrics::get_event_counter;
+use groupstore_types::DiskId;
 use tokio::time::Instant;
 
 use super::Writer;
+use crate::Result;
 use crate::file::{ArchiveFile, FileKind, FileName, FileNumber};
 use crate::placement::WRITE_TIMEOUT;
 use crate::protocol::{ChangeFile, FileOperation, Listing};
@@ -32,8 +37,10 @@ impl Writer {
         {
             self.abandon_snapshot();
             self.discard_changes();
-            if self.placement.get_shortage_duration() >= MIN_SHORTAGE_DURATION {
-                self.remove_first_copies(map).await;
+            if self.placement.get_shortage_duration() >= MIN_SHORTAGE_DURATION
+                && let Err(error) = self.remove_first_copies(map).await
+            {
+                self.record_error(&error);
             }
         }
     }
@@ -54,8 +61,10 @@ impl Writer {
 
     /// Frees about the length of a snapshot on the available disk with the lowest ID among the latest
     /// snapshot's. The next snapshot then fits there, and its commit frees as much on the others.
-    async fn remove_first_copies(&mut self, map: &ClusterMap) {
-        let client = self.resources.controller.rpc_client();
+    /// Once a disk is selected for that snapshot, no other is.
+    async fn remove_first_copies(&mut self, map: &ClusterMap) -> Result {
+        let controller = &self.resources.controller;
+        let client = controller.rpc_client();
         let disks = map.disks.values().filter(|disk| map.is_disk_available(disk));
         let addresses =
             BTreeSet::from_iter(disks.map(|disk| map.nodes[&disk.node_id].address.clone()));
@@ -63,11 +72,24 @@ impl Writer {
         let listing = Listing::fetch(client, &addresses, Some(self.group_id), deadline).await;
         let files = Vec::from_iter(listing.list_files(self.group_id));
         let Some(snapshot) = files.iter().rfind(|file| file.kind == FileKind::Snapshot) else {
-            return;
+            return Ok(());
         };
+        let snapshot_id = SnapshotId {
+            group_id: self.group_id,
+            recovery_id: snapshot.lineage.recovery_id,
+            term: snapshot.number.term,
+            sequence: snapshot.number.sequence,
+        };
+        let query = Query::FindCopyRemoval(snapshot_id);
+        let selected_id: Option<DiskId> =
+            controller.run_query(&query, Instant::now() + WRITE_TIMEOUT).await?;
         let is_available =
             |id: &&_| map.disks.get(*id).is_some_and(|disk| map.is_disk_available(disk));
-        let Some(first_id) = snapshot.disk_ids.iter().filter(is_available).min() else { return };
+        let Some(first_id) =
+            selected_id.as_ref().or(snapshot.disk_ids.iter().filter(is_available).min())
+        else {
+            return Ok(());
+        };
         let find_expendable_copy = |file: &ArchiveFile| {
             let copies = listing.list_copies(file);
             let find_copy = |disk_id| {
@@ -81,6 +103,17 @@ impl Writer {
                 && file.disk_ids.iter().filter(|disk_id| *disk_id > first_id).any(is_whole);
             is_expendable.then(|| first_copy.clone())
         };
+        if selected_id.is_none() {
+            if !files.iter().any(|file| find_expendable_copy(file).is_some()) {
+                return Ok(());
+            }
+            let command =
+                Command::RecordCopyRemoval(CopyRemoval { snapshot_id, disk_id: *first_id });
+            let deadline = Instant::now() + WRITE_TIMEOUT;
+            if controller.run_command::<DiskId>(&command, deadline).await? != *first_id {
+                return Ok(());
+            }
+        }
         let deadline = Instant::now() + WRITE_TIMEOUT;
         let removals = files.iter().filter_map(|&file| {
             let copy = find_expendable_copy(file)?;
@@ -102,5 +135,6 @@ impl Writer {
             self.output = None;
             self.audited_disks = None;
         }
+        Ok(())
     }
 }

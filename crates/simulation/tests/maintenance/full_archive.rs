@@ -6,7 +6,9 @@ use futures::FutureExt;
 use futures::future::join_all;
 use groupstore_archive::ArchiveGoal;
 use groupstore_commit_log::Disk;
+use groupstore_controller::MapChange;
 use groupstore_index::protocol::Mutation;
+use groupstore_simulation::disk::DiskCondition;
 
 use crate::archive::{LostIndex, wait_for_goal};
 use crate::harness::{Body, Cluster};
@@ -64,6 +66,14 @@ impl FullCluster {
         files.values().sum()
     }
 
+    fn list_snapshot_nodes(&self) -> Vec<usize> {
+        let has_snapshot = |index: &usize| {
+            let mut names = self.cluster.hosts.disks[*index].list_allocated_bytes().into_keys();
+            names.any(|name| name.starts_with("index-0001-snapshot") && name.ends_with(".archive"))
+        };
+        (0..NODE_COUNT).filter(has_snapshot).collect()
+    }
+
     fn stop_archive_node(&self, copy_index: usize) {
         self.cluster.hosts.stop_node(self.archive_nodes[copy_index]);
         self.cluster.hosts.advance_time(3000);
@@ -103,4 +113,33 @@ fn archive_without_headroom_gives_up_a_copy_whichever_of_its_nodes_is_down() {
         site.restart_index();
         site.assert_reclaimed();
     }
+}
+
+#[test]
+fn archive_gives_up_a_second_copy_only_once_the_disk_of_the_first_is_lost() {
+    let site = FullCluster::start();
+    let (cluster, hosts) = (&site.cluster, &site.cluster.hosts);
+    let restart_index = || {
+        hosts.stop_index_node(0);
+        hosts.start_index_node(0);
+    };
+    // Another program takes every byte that is freed.
+    let condition = DiskCondition { is_full: true, ..Default::default() };
+    hosts.disks.iter().for_each(|disk| disk.set_condition(condition));
+    site.put_rows(0..10);
+    restart_index();
+    cluster.wait_until(|| site.list_snapshot_nodes().len() < 3);
+    let nodes = site.list_snapshot_nodes();
+    let first_node = *site.archive_nodes.iter().find(|index| !nodes.contains(index)).unwrap();
+    hosts.stop_node(first_node);
+    // The next leader has no memory of the removal.
+    restart_index();
+    hosts.advance_time(15_000);
+    assert_eq!(site.list_snapshot_nodes().len(), 2);
+
+    for (index, disk) in hosts.disks[..NODE_COUNT].iter().enumerate() {
+        hosts.set_capacity(index, disk.count_allocated_bytes() + RESERVE_BYTES);
+    }
+    cluster.change_map(&[MapChange::MarkDiskLost(cluster.find_disk_id(first_node))]);
+    site.assert_reclaimed();
 }
