@@ -18,10 +18,11 @@ Keeping the leadership on the survivor was rejected: it covers only the transfer
 **Not covered.** On a loaded machine, 3 of 12 runs still lost about 15 s, and the restore called the archive complete. The storage nodes had not listed their files in time, so little or
 nothing was archived. A recovery restarts them, and each first checkpoints its archive journal, one entry at a time. In 2 of 2 measured runs, a segment of 14 MB was still there after 18 s at 5 MB/s.
 A checkpoint now merges adjacent entries into one write. Side by side on a loaded machine, the case then passed 12 of 12 runs, against 8 of 12. The largest loss fell from 14.1 to 6.7 s,
-which is still far above the usual second. Those runs acknowledged 28-49 PUTs instead of 41-102, probably because the longer writes delay them. A restore cannot see changes that were never written. Only `status` shows the lag. `archive_stops_during_first_snapshot --quorum` also lost over 10 s in 2 of 8 runs, before the merging.
+which is still far above the usual second. Those runs acknowledged 28-49 PUTs instead of 41-102, probably because the longer writes delay them. A restore cannot see changes that were never written. It now says so, instead of only calling the archive complete. Only `status` shows the lag. `archive_stops_during_first_snapshot --quorum` also lost over 10 s in 2 of 8 runs, before the merging.
 
 Changes that no running node has in memory still need the snapshot. A restore says so.
 
 **Cost.** Two requests between index nodes. A leader waits up to 1 s for a node that hangs, after a recovery and before it leaves a gap.
 
 **Test.** The case `recovery/new_replica_breaks_archive_link`. It is still marked as expected to fail, because the lag remains and the case's limit of 10 s has little margin.
+`checkpoint_merges_adjacent_entries_into_bounded_writes` guards the merging.

@@ -199,3 +199,60 @@ async fn failed_batch_fails_each_of_its_changes_and_no_later_one() {
     fixture.reopen_journal().await;
     assert_eq!(names.map(|name| fixture.read_file(&name)), [b"stored"; 2]);
 }
+
+/// Records the range of each write.
+#[derive(Default)]
+struct RecordingFile {
+    written_ranges: Mutex<Vec<Range<u64>>>,
+}
+
+#[async_trait::async_trait]
+impl DiskFile for RecordingFile {
+    async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
+        let length = segments.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+        self.written_ranges.lock().push(offset..offset + length);
+        Ok(())
+    }
+
+    async fn read_at(&self, _offset: u64, _length: usize) -> io::Result<Bytes> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    async fn get_length(&self) -> io::Result<u64> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    async fn set_length(&self, _length: u64) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    async fn punch_holes(&self, _ranges: Vec<Range<u64>>) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    async fn get_allocated_bytes(&self) -> io::Result<u64> {
+        Err(ErrorKind::Unsupported.into())
+    }
+}
+
+#[tokio::test]
+async fn checkpoint_merges_adjacent_entries_into_bounded_writes() {
+    const ENTRY_BYTES: u64 = 4096;
+    const GAP_OFFSET: u64 = MERGED_WRITE_BYTES + 10 * ENTRY_BYTES;
+    let offsets = (0..2 * MERGED_WRITE_BYTES).step_by(ENTRY_BYTES as usize);
+    let entries = Vec::from_iter(offsets.filter(|offset| *offset != GAP_OFFSET).map(|offset| {
+        Entry { file: create_name(1).file, offset, bytes: vec![7; ENTRY_BYTES as usize].into() }
+    }));
+    let file = RecordingFile::default();
+    rewrite_entries(&file, &entries).await.unwrap();
+    let expected_ranges = [
+        0..MERGED_WRITE_BYTES,
+        MERGED_WRITE_BYTES..GAP_OFFSET,
+        GAP_OFFSET + ENTRY_BYTES..2 * MERGED_WRITE_BYTES,
+    ];
+    assert_eq!(*file.written_ranges.lock(), expected_ranges);
+}

@@ -400,7 +400,7 @@ impl RecoveryOptions {
         println!(
             "The archive is {}: {} rows. Its shards last changed between {} and {}.",
             if incomplete_group_ids.is_empty() && truncated_group_ids.is_empty() {
-                "complete"
+                "complete up to its last change, and does not show whether it lagged"
             } else {
                 "incomplete"
             },
