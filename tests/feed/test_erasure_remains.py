@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -152,6 +153,30 @@ def test_reclaim_ignores_the_deletions_after_its_start(tmp_path):
                 if reclaim.done():
                     break
         assert "Not erased" not in reclaim.result()
+
+
+@pytest.mark.parametrize("is_deleted_earlier", [False, True])
+def test_reclaim_counts_a_recheck_only_for_an_earlier_deletion(
+    tmp_path, secondary, is_deleted_earlier
+):
+    with (
+        FeedCluster(tmp_path) as cluster,
+        replicate_through_proxy(cluster, secondary, hides_groupstore=True) as (replication, proxy),
+    ):
+        # A PUT without an answer may be applied late, so its key is rechecked for 20 minutes.
+        proxy.hold_next("PUT")
+        replication.put_object("photo")
+        replication.wait_until_caught_up()
+        if is_deleted_earlier:
+            replication.delete_object("photo")
+            replication.wait_until_caught_up()
+        command = cluster.create_command("admin", "reclaim")
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as reclaim:
+            assert any(line.startswith("The pass has started") for line in reclaim.stderr)
+            replication.delete_object("photo")
+            errors = reclaim.stderr.read()
+        assert reclaim.returncode == int(is_deleted_earlier), errors
+        assert ("deleted names remain" in errors) == is_deleted_earlier
 
 
 def test_erasures_that_wait_for_a_webhook_delay_no_other(tmp_path):

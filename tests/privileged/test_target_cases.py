@@ -1,6 +1,6 @@
 """Runs the cases of a replication's target: what it keeps, and a slow link to it."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -10,7 +10,6 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("connectors/reverse_scan_revives_kept_objects", 20, flags="--resync"),
     Case("connectors/first_shard_blocks_versioned_target", 40),
     Case("connectors/stop_misses_restarted_owner", 35),
-    Case("connectors/reclaim_fails_for_later_deletions", 30, TIMING_BUG),
     Case("overload/slow_link_collapse", 145),
 )
 def test_case(case, tmp_path):

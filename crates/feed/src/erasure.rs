@@ -36,6 +36,7 @@ use crate::{
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 const MAX_RECORDS_PER_COMMAND: usize = 512;
+const MAX_HEAD_KEY_COUNT: usize = 4096;
 /// The pause while a checkpoint has no room for the write IDs of further erased keys.
 const FULL_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 /// The pause before an erasure that needs its target is attempted again.
@@ -46,8 +47,21 @@ const LETTER_SEARCH_PAUSE_FACTOR: u32 = 8;
 /// A watcher holds its own cursor, so it gets this long to read the deletions.
 const WATCHER_DELAY: Duration = Duration::from_secs(1);
 
-/// The latest sequence of each feed.
-pub type FeedHeads = BTreeMap<(ShardId, BucketId), Sequence>;
+pub type FeedHeads = BTreeMap<(ShardId, BucketId), FeedHead>;
+
+/// Tells the deletions before one moment from the later ones.
+pub struct FeedHead {
+    sequence: Sequence,
+    /// The deleted keys that the feed's replications could still check for a late write. A recheck has
+    /// no sequence. `None` if they exceed [`MAX_HEAD_KEY_COUNT`].
+    erased_keys: Option<BTreeSet<String>>,
+}
+
+impl FeedHead {
+    fn may_have_erased(&self, key: &str) -> bool {
+        self.erased_keys.as_ref().is_none_or(|keys| keys.contains(key))
+    }
+}
 
 struct ShardErasure<'a> {
     client: &'a Subscriptions,
@@ -206,13 +220,29 @@ impl Subscriptions {
         Ok(try_join_all(checks).await?.contains(&true))
     }
 
-    pub async fn fetch_feed_heads(&self) -> Result<FeedHeads, ExecuteError> {
-        let mut heads = FeedHeads::new();
-        for shard_id in self.index.list_shards() {
+    pub async fn fetch_feed_heads(&self) -> Result<FeedHeads, SubscriptionError> {
+        let settings = &self.fetch_settings().await?;
+        let prefixes = &PrefixSet::new(vec![String::new()]).expect("one empty prefix is valid");
+        let (late_targets, may_block) = (&Mutex::default(), false);
+        let fetches = self.index.list_shards().map(|shard_id| async move {
+            let mut heads = Vec::new();
             let feeds = self.index.query(shard_id, ListFeeds, self.compute_deadline()).await?;
-            heads.extend(feeds.iter().map(|feed| ((shard_id, feed.bucket_id), feed.state.head)));
-        }
-        Ok(heads)
+            for BucketFeed { bucket_id, state, .. } in feeds {
+                let feed = ShardErasure {
+                    client: self,
+                    shard_id,
+                    bucket_id,
+                    prefixes,
+                    settings,
+                    late_targets,
+                    may_block,
+                };
+                let erased_keys = feed.list_replicated_deletions(state.head).await?;
+                heads.push(((shard_id, bucket_id), FeedHead { sequence: state.head, erased_keys }));
+            }
+            Ok::<_, ExecuteError>(heads)
+        });
+        Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
     }
 
     /// Removes the entries that no reader needs. Returns the buckets whose feeds still name a key
@@ -239,7 +269,7 @@ impl Subscriptions {
                 };
                 let trim = Action::Trim { retention_ms: u64::MAX };
                 while feed.run_action(trim.clone()).await? == Ok(Receipt::CleanupPending) {}
-                if let Some(&head) = heads.get(&(shard_id, bucket_id)) {
+                if let Some(head) = heads.get(&(shard_id, bucket_id)) {
                     bucket_ids.extend(feed.has_erased_keys(head).await?.then_some(bucket_id));
                 }
             }
@@ -329,28 +359,84 @@ impl ShardErasure<'_> {
         client.index.query(shard_id, query, client.compute_deadline()).await
     }
 
-    /// Whether a dead letter, a recheck, or an entry or a task up to `head` names an erased key.
-    async fn has_erased_keys(&self, head: Sequence) -> Result<bool, ExecuteError> {
-        if self.read_erased_entries(&mut Some(Sequence(0)), head).await?.is_some() {
+    /// Returns [`FeedHead::erased_keys`]. A key moves from the entries to the checkpoint, and between
+    /// that and the queues. So the checkpoint is read after the entries, and again after the queues.
+    async fn list_replicated_deletions(
+        &self,
+        head: Sequence,
+    ) -> Result<Option<BTreeSet<String>>, ExecuteError> {
+        let subscriptions = self.list_subscriptions();
+        let replications = Vec::from_iter(
+            subscriptions.filter(|x| matches!(x.kind, SubscriptionKind::Replication(_))),
+        );
+        let mut keys = BTreeSet::new();
+        let mut position = (!replications.is_empty()).then_some(Sequence(0));
+        while let Some(page) = self.read_erased_entries(&mut position, head).await? {
+            keys.extend(page.change_timestamps.into_keys());
+            if keys.len() > MAX_HEAD_KEY_COUNT {
+                return Ok(None);
+            }
+        }
+        for subscription in replications {
+            keys.extend(self.list_erased_checkpoint_keys(subscription).await?);
+            let letters = self.client.read_dead_letters(subscription, self.shard_id, "");
+            let rechecks = self.read_deferred_rechecks(subscription);
+            let queues: [(_, fn(&DeadLetter) -> _); 2] =
+                [(letters, get_letter_key), (rechecks, decode_deferred_key)];
+            for (mut reader, get_key) in queues {
+                while let Some(page) = self.read_erased_letters(&mut reader, get_key).await? {
+                    keys.extend(page.iter().filter_map(get_key));
+                    if keys.len() > MAX_HEAD_KEY_COUNT {
+                        return Ok(None);
+                    }
+                }
+            }
+            keys.extend(self.list_erased_checkpoint_keys(subscription).await?);
+        }
+        Ok(Some(keys))
+    }
+
+    async fn list_erased_checkpoint_keys(
+        &self,
+        subscription: &Subscription,
+    ) -> Result<BTreeSet<String>, ExecuteError> {
+        let saved = self.fetch_consumer(subscription).await?;
+        let state = saved.as_ref().and_then(decode_replication_state);
+        self.select_erased_keys(state.map(|state| state.list_keys()).unwrap_or_default()).await
+    }
+
+    /// Whether a dead letter, or an entry, a task or a recheck up to `head` names an erased key.
+    async fn has_erased_keys(&self, head: &FeedHead) -> Result<bool, ExecuteError> {
+        if self.read_erased_entries(&mut Some(Sequence(0)), head.sequence).await?.is_some() {
             return Ok(true);
         }
         for subscription in self.list_subscriptions() {
             let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
-            let mut rechecks = self.read_deferred_rechecks(subscription);
-            if self.read_erased_letters(&mut reader, get_letter_key).await?.is_some()
-                || self.read_erased_letters(&mut rechecks, decode_deferred_key).await?.is_some()
-            {
+            if self.read_erased_letters(&mut reader, get_letter_key).await?.is_some() {
                 return Ok(true);
+            }
+            let mut reader = self.read_deferred_rechecks(subscription);
+            while let Some(page) =
+                self.read_erased_letters(&mut reader, decode_deferred_key).await?
+            {
+                if page.iter().filter_map(decode_deferred_key).any(|key| head.may_have_erased(&key))
+                {
+                    return Ok(true);
+                }
             }
             let saved = self.fetch_consumer(subscription).await?;
             let Some(mut state) = saved.as_ref().and_then(decode_replication_state) else {
                 continue;
             };
             let later_tasks = state.tasks.extract_if(.., |_, task| {
-                task.pending_since_unix_ms > Some(head.get_unix_time_ms())
+                task.pending_since_unix_ms > Some(head.sequence.get_unix_time_ms())
             });
             later_tasks.for_each(|(key, _)| _ = state.sent_writes.remove(&key));
-            if !self.select_erased_keys(state.list_keys()).await?.is_empty() {
+            let mut keys = state.list_keys();
+            for key in state.list_recheck_keys().filter(|key| !head.may_have_erased(key)) {
+                keys.remove(key);
+            }
+            if !self.select_erased_keys(keys).await?.is_empty() {
                 return Ok(true);
             }
         }

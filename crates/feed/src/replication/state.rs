@@ -181,6 +181,10 @@ impl State {
         writes
     }
 
+    pub fn list_recheck_keys(&self) -> impl Iterator<Item = &String> {
+        self.rechecks.list_keys().chain(self.deferred.due_writes.keys())
+    }
+
     pub fn has_rechecks(&self) -> bool {
         self.rechecks.list_keys().next().is_some() || !self.deferred.is_empty()
     }

@@ -182,14 +182,14 @@ impl PassOptions {
             let blockers = pass.poll_index_nodes().await.blockers;
             anyhow::ensure!(blockers.is_empty(), blockers.join("\n"));
         }
+        let feed_heads = match mode == ScanMode::Headers && !self.no_wait {
+            true => Some(pass.create_subscriptions().fetch_feed_heads().await),
+            false => None,
+        };
         eprintln!("The pass has started. The storage nodes continue it if this command exits.");
         if self.no_wait {
             return Ok(());
         }
-        let feed_heads = match mode {
-            ScanMode::Headers => Some(pass.create_subscriptions().fetch_feed_heads().await),
-            ScanMode::Payloads => None,
-        };
         let status = pass.wait_for_storage_nodes(tracker).await?;
         let feed_names = match feed_heads {
             Some(Ok(heads)) => pass.trim_feeds(&heads).await?,
