@@ -179,12 +179,6 @@ def test_a_deletion_that_is_on_its_way_counts_as_no_skipped_object(sites):
     assert forward.wait_until_caught_up()["skipped_count"] == 0
 
 
-class EarlierWriteError(AssertionError):
-    """The known issue itself, and no failure of a test's set-up."""
-
-
-# It does not show if the machine needs over 1 ms for each deletion.
-@pytest.mark.xfail(raises=EarlierWriteError, strict=False, reason="known issue")
 def test_the_later_write_wins_after_the_deletion_of_many_versions(sites):
     forward, backward = sites.forward, sites.backward
     client, bucket = forward.source_client, forward.bucket
@@ -198,5 +192,4 @@ def test_the_later_write_wins_after_the_deletion_of_many_versions(sites):
     time.sleep(0.05)
     backward.put_object("photo", b"later")
     sites.forward_proxy.is_partitioned = sites.backward_proxy.is_partitioned = False
-    if (bodies := sites.check_convergence()) != {"photo": b"later"}:
-        raise EarlierWriteError(f"both sites have {bodies=}")
+    assert sites.check_convergence() == {"photo": b"later"}

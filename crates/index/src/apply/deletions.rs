@@ -132,7 +132,9 @@ impl Applier<'_, '_> {
 
     fn record_deletion(&mut self, change: Change) -> io::Result<()> {
         if let Some(timestamps) = change.timestamps.filter(|_| change.affects_current) {
-            self.raise_timestamp_floor(change.object.bucket_id, timestamps.get_max())?;
+            // The next write must exceed a timestamp that this deletion did not issue itself.
+            let unix_ms = timestamps.get_max().saturating_add(u64::from(change.origin.is_some()));
+            self.raise_timestamp_floor(change.object.bucket_id, unix_ms)?;
         }
         self.record_change(change)
     }

@@ -58,8 +58,12 @@ impl Applier<'_, '_> {
             }
             None => return Ok(None),
         };
-        let replaced_unix_ms = floor_unix_ms.max(get_timestamps(key.current.as_ref()).get_max());
-        let unix_ms = self.time.unix_time_ms.max(replaced_unix_ms.saturating_add(1));
+        let now_unix_ms = self.time.unix_time_ms;
+        let min_unix_ms = key.current.as_ref().map_or(0, |row| {
+            let increment = u64::from(!row.has_local_change_at(now_unix_ms));
+            get_timestamps(Some(row)).get_max().saturating_add(increment)
+        });
+        let unix_ms = now_unix_ms.max(floor_unix_ms).max(min_unix_ms);
         Ok(Some(source.get_origin().unwrap_or(ReplicaOrigin::create_local(unix_ms))))
     }
 
@@ -81,7 +85,7 @@ impl Applier<'_, '_> {
         Ok(lost_unix_ms.inspect(|_| self.transaction.delete(row_key)).is_some())
     }
 
-    /// A deleted key has no row, so the floor keeps its next write above the deletion's timestamp.
+    /// A deleted key has no row, so the floor gives its next write at least `unix_ms`.
     pub(super) fn raise_timestamp_floor(
         &mut self,
         bucket_id: BucketId,
@@ -102,7 +106,7 @@ impl Applier<'_, '_> {
             let stored_unix_ms = self.transaction.get(&row_key)?.unwrap_or(0);
             let unix_ms = row.get_origins().content.modified_unix_ms;
             self.transaction.put(row_key, &unix_ms.max(stored_unix_ms));
-            self.raise_timestamp_floor(object.bucket_id, unix_ms)?;
+            self.raise_timestamp_floor(object.bucket_id, unix_ms.saturating_add(1))?;
         }
         Ok(())
     }

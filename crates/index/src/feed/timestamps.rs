@@ -3,7 +3,10 @@
 //! Invariant: in a bucket that has a timestamp floor, each change by a client gets a timestamp above
 //! those of the state that it replaces, whatever the clocks show. A replicated change keeps the
 //! timestamps of its original. A bucket gets its floor when it is first replicated in either direction.
-//! An absent key has no timestamps, so its next write only exceeds the floor, which is bounded.
+//! An absent key has no timestamps, so its next write only reaches the floor, which is bounded.
+//!
+//! The changes that one site makes to a key within one millisecond share a timestamp, and the site's
+//! log orders them. So the highest timestamp of a shard advances no faster than its clock.
 
 use std::io;
 
@@ -57,6 +60,20 @@ impl ObjectRow {
             }
             origins
         })
+    }
+
+    /// Whether this site issued the row's highest timestamp while its clock showed `unix_ms`.
+    pub(crate) fn has_local_change_at(&self, unix_ms: u64) -> bool {
+        let RowOrigins { content, tags, is_promoted } = self.get_origins();
+        let changed_unix_ms = if tags != content {
+            // Only the timestamp of a change of tags is stored, which may be ahead of its time.
+            Some(tags.modified_unix_ms)
+        } else if is_promoted {
+            self.history.find_promotion_unix_ms()
+        } else {
+            Some(self.modified_unix_ms)
+        };
+        tags.site_id == ReplicaOrigin::LOCAL_SITE_ID && changed_unix_ms == Some(unix_ms)
     }
 
     /// Stores `origins` only if they differ from the present ones.

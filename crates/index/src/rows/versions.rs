@@ -57,6 +57,11 @@ impl VersionHistory {
         }
     }
 
+    /// When the version last became current again.
+    pub(crate) fn find_promotion_unix_ms(&self) -> Option<u64> {
+        self.0.last()?.end_unix_ms
+    }
+
     pub(crate) fn find_max_start_unix_ms(&self) -> Option<u64> {
         self.0.iter().map(|period| period.start_unix_ms).max()
     }

@@ -13,6 +13,7 @@ mod reconciliation;
 mod repeated_ids;
 mod reserved_versions;
 mod scan_cursors;
+mod timestamps;
 mod undelete;
 mod upgraded_requests;
 mod uploads;
