@@ -8,8 +8,9 @@
 
 **Fix.** A 404 whose `x-minio-error-code` is not `NoSuchKey` needs the confirmation by a GET.
 
-**Still open.** Other stores send no such header, and their 404 is still taken for an absent key. A GET for each absent key would confirm it, which was not tried.
+**Second fix.** Other stores send no such header, and their 404 was still taken for an absent key. Now every 404 needs that GET, unless it says that the key is absent:
+by MinIO's header, or by `x-groupstore-state`, which a groupstore now sends for every absent key.
 
-**Cost.** None.
+**Cost.** One more request for each new key, at a target that is neither MinIO nor a groupstore of this release.
 
-**Test.** `test_a_deletion_outlasts_a_minio_that_lacks_its_bucket` in `tests/feed/test_minio_replication.py`. It is expected to fail without that header.
+**Test.** `test_a_deletion_outlasts_a_minio_that_lacks_its_bucket` in `tests/feed/test_minio_replication.py`. It runs with and without that header.

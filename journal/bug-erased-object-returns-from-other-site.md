@@ -15,8 +15,10 @@ that replicates its deletions, the command that removes a current object stores 
 **Regression.** The first version withheld every older write. Another tester showed that this drops a write which follows the erasure at a site with a slower clock,
 if the erasure's deletion found the key absent there. `test_a_write_after_an_erasure_with_a_later_timestamp_is_replicated` shows that.
 
-**Still open.** So the other site's earlier overwrite still becomes a noncurrent version, which has an expected failure. If the key had no current object when it was erased, a change of tags that the other site begins in the state `removing` stays as a noncurrent version.
-A delete marker does not keep its deletion's timestamp, and refusing writes by a later time would leave the sites different. The second of those tests has the expected failure.
+**Still open.** So the other site's earlier overwrite still becomes a noncurrent version, which has an expected failure.
+
+**Second fix.** If the key had no current object when it was erased, a change of tags that the other site began in the state `removing` stayed as a noncurrent version.
+The record now also exceeds the timestamp of [each erased noncurrent version](bug-scan-returns-erased-object.md).
 
 **Cost.** One more index query for each write that a two-way site receives. In such a versioned bucket, a keyed hash and a time for each erased key,
 until the bucket is deleted. The other site counts each object that it does not send as skipped.

@@ -173,14 +173,7 @@ def test_a_key_with_an_empty_segment_changes_no_other_behind_a_proxy(cluster, mi
         assert bodies == dict.fromkeys(["a/foreign", "copy"], b"original")
 
 
-class DroppedDeletionError(AssertionError):
-    """The known issue itself, and no failure of a test's set-up."""
-
-
-KNOWN_ISSUE = pytest.mark.xfail(raises=DroppedDeletionError, strict=True, reason="known issue")
-
-
-@pytest.mark.parametrize("hides_error_code", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("hides_error_code", [False, True])
 def test_a_deletion_outlasts_a_minio_that_lacks_its_bucket(
     cluster, minio, tmp_path, hides_error_code
 ):
@@ -197,5 +190,4 @@ def test_a_deletion_outlasts_a_minio_that_lacks_its_bucket(
             cluster.wait_for_feed(bucket, lambda x: x["is_caught_up"] or x["error"])
             proxy.upstream = minio.address
         replication.wait_until_caught_up()
-        if keys := list_keys(replication.destination_client, bucket):
-            raise DroppedDeletionError(f"the target still has {keys=}")
+        assert list_keys(replication.destination_client, bucket) == []

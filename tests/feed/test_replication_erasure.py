@@ -257,10 +257,7 @@ def test_the_other_sites_earlier_change_leaves_no_version_of_an_erased_key(sites
     check_versions_after_outage(sites)
 
 
-KNOWN_ISSUE = pytest.mark.xfail(raises=ReturnedVersionError, strict=True, reason="known issue")
-
-
-@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_deleted", [False, True])
 def test_the_other_sites_earlier_change_leaves_no_version_while_the_erasure_waits(
     sites, is_deleted
 ):
@@ -275,7 +272,7 @@ def test_the_other_sites_earlier_change_leaves_no_version_while_the_erasure_wait
     check_versions_after_outage(sites)
 
 
-@KNOWN_ISSUE
+@pytest.mark.xfail(raises=ReturnedVersionError, strict=True, reason="known issue")
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_the_other_sites_earlier_write_leaves_no_version_of_an_erased_key(sites, is_deleted):
     start_versioned_outage(sites)
@@ -286,13 +283,17 @@ def test_the_other_sites_earlier_write_leaves_no_version_of_an_erased_key(sites,
     check_versions_after_outage(sites)
 
 
-@KNOWN_ISSUE
-def test_the_other_sites_scan_returns_no_erased_object(sites):
+@pytest.mark.parametrize("earlier_change", [None, "deletion", "overwrite"])
+def test_the_other_sites_scan_returns_no_erased_object(sites, earlier_change):
     forward, backward = sites.forward, sites.backward
     set_versioning(forward.source_client, forward.bucket, "Enabled")
     backward.put_object("alice/photo", b"erased")
     sites.check_convergence()
     sites.forward_proxy.is_partitioned = True
+    if earlier_change == "deletion":
+        forward.delete_object("alice/photo")
+    elif earlier_change == "overwrite":
+        forward.put_object("alice/photo", b"edited")
     erase_prefix(forward, "alice/")
     backward.start("--resync")
     check_versions_after_outage(sites)

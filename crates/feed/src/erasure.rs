@@ -87,7 +87,7 @@ pub fn compute_record_digest(
     derive_digest(index, &codec::encode_after(format!("{kind}:").into_bytes(), &(object, detail)))
 }
 
-/// Its record has the timestamp of the deletion by which an erasure removed the versioned `object`.
+/// Its record has a timestamp above those of the erased versions of the versioned `object`.
 pub fn compute_removal_digest(index: &IndexClient, object: &ObjectKey) -> KeyDigest {
     compute_record_digest(index, "removal", object, &())
 }
@@ -96,6 +96,12 @@ pub fn compute_removal_digest(index: &IndexClient, object: &ObjectKey) -> KeyDig
 pub fn create_erasure_query(index: &IndexClient, object: &ObjectKey) -> GetErasedKey {
     let key_digest = compute_key_digest(index, object.bucket_id, &object.key);
     let digests = vec![key_digest, compute_removal_digest(index, object)];
+    GetErasedKey { bucket_id: object.bucket_id, digests }
+}
+
+/// Returns the query of [`crate::RemoteKey::erased_copy_unix_ms`] for the shard of `object`.
+pub fn create_erased_copy_query(index: &IndexClient, object: &ObjectKey) -> GetErasedKey {
+    let digests = vec![compute_removal_digest(index, object).derive_copy_digest()];
     GetErasedKey { bucket_id: object.bucket_id, digests }
 }
 

@@ -24,7 +24,9 @@ mod worker;
 
 pub use compare::{Comparison, Difference, DifferenceKind, compare_buckets, retry_request};
 pub use dead_letters::DeadLetterReader;
-pub use erasure::{FeedHeads, compute_removal_digest, create_erasure_query};
+pub use erasure::{
+    FeedHeads, compute_removal_digest, create_erased_copy_query, create_erasure_query,
+};
 pub use event::{
     Event, EventFilter, format_erasure_document, format_event_document, format_gap_document,
     is_event_name,

@@ -128,6 +128,8 @@ pub struct RemoteKey {
     pub may_be_lost: bool,
     /// The timestamp of the deletion, if a groupstore has erased the absent key and kept a record.
     pub erased_unix_ms: Option<u64>,
+    /// The highest timestamp of the erased versions that it had received from another site.
+    pub erased_copy_unix_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -310,10 +312,12 @@ pub fn parse_origin(text: &str) -> Option<ReplicaOrigin> {
 pub const TIMESTAMPS_HEADER: &str = "x-groupstore-timestamps";
 /// Like [`ORIGIN_HEADER`] in a response, for the object's tags.
 pub const TAGS_ORIGIN_HEADER: &str = "x-groupstore-tags-origin";
-/// In the response to a HEAD, has [`LOST_STATE`] or [`CUSTOMER_KEY_STATE`].
+/// In the response to a HEAD, has [`ABSENT_STATE`], [`LOST_STATE`] or [`CUSTOMER_KEY_STATE`].
 pub const STATE_HEADER: &str = "x-groupstore-state";
 /// In the response to such a HEAD, has [`RemoteKey::erased_unix_ms`].
 pub const ERASURE_HEADER: &str = "x-groupstore-erased";
+/// Likewise, has [`RemoteKey::erased_copy_unix_ms`].
+pub const ERASED_COPY_HEADER: &str = "x-groupstore-erased-copy";
 /// On a HEAD of a bucket, asks for [`Site::fetch_replication_start`], which the response has in it.
 pub const REPLICATION_START_HEADER: &str = "x-groupstore-replication-start";
 /// Likewise, for the number of the site's shards.
@@ -321,6 +325,8 @@ pub const SHARD_COUNT_HEADER: &str = "x-groupstore-shard-count";
 /// Distinguishes a copy from another writer's object. MinIO stores the header with the object and
 /// returns it, but not as user metadata. Other stores ignore it.
 pub const MARKER_HEADER: &str = "x-minio-meta-groupstore";
+/// The bucket exists, and the key has no object.
+pub const ABSENT_STATE: &str = "absent";
 /// See [`RemoteKey::may_be_lost`].
 pub const LOST_STATE: &str = "lost";
 /// See [`RemoteObject::has_customer_key`].

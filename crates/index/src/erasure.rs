@@ -88,8 +88,9 @@ pub enum ErasureStep {
     FinishTasks { digest: PrefixDigest, keys: Vec<CleanupKey> },
     /// Every later step of this erasure does nothing.
     Close,
-    /// `RemoveVersions` for a bucket whose deletions are replicated. If that removes the current object
-    /// of a versioned key, it stores the deletion's timestamp as an [`crate::feed::ErasedKey`].
+    /// `RemoveVersions` for a bucket whose deletions are replicated. If that removes an object of a
+    /// versioned key, it stores a higher timestamp as an [`crate::feed::ErasedKey`]: that of the
+    /// deletion, if the object is current. See also [`KeyDigest::derive_copy_digest`].
     RemoveReplicatedVersions {
         bucket_id: BucketId,
         prefixes: Vec<PrefixVersions>,

@@ -104,10 +104,12 @@ impl KeyState<'_> {
             // Any other write may have followed the erasure, and have a lower timestamp all the same.
             let was_at_target = self.is_target(origins.content)
                 || self.cause.tags_unix_ms > 0 && self.cause.content_unix_ms == 0;
+            let content_unix_ms = Some(timestamps.content_unix_ms);
+            let is_erased = was_at_target && self.remote.erased_unix_ms > content_unix_ms
+                || self.remote.erased_copy_unix_ms == content_unix_ms;
             return if has_customer_key {
                 Plan::Skip(CUSTOMER_KEY_REASON)
-            } else if was_at_target && self.remote.erased_unix_ms > Some(timestamps.content_unix_ms)
-            {
+            } else if is_erased {
                 // The erasure's deletion would follow the copy, but leave it as a noncurrent version.
                 Plan::Skip(ERASED_REASON)
             } else if self.is_target(origins.content)

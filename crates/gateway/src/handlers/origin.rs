@@ -2,9 +2,10 @@
 
 use groupstore_controller::catalog::Permission;
 use groupstore_feed::{
-    CUSTOMER_KEY_STATE, ERASURE_HEADER, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER,
-    SHARD_COUNT_HEADER, STATE_HEADER, SubscriptionKind, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER,
-    compute_site_id, create_erasure_query, format_origin, parse_origin, parse_timestamps,
+    ABSENT_STATE, CUSTOMER_KEY_STATE, ERASED_COPY_HEADER, ERASURE_HEADER, LOST_STATE,
+    ORIGIN_HEADER, REPLICATION_START_HEADER, SHARD_COUNT_HEADER, STATE_HEADER, SubscriptionKind,
+    TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, compute_site_id, create_erased_copy_query,
+    create_erasure_query, format_origin, parse_origin, parse_timestamps,
 };
 use groupstore_http1::Response;
 use groupstore_index::feed::{GetKeyRecord, RowOrigins};
@@ -129,13 +130,18 @@ pub async fn describe_unreadable_key(
         }
         Some(_) => return Ok(None),
         None => {
-            if record.lost_unix_ms.is_some() || service.catalog.is_index_recovered() {
-                headers.insert(STATE_HEADER, HeaderValue::from_static(LOST_STATE));
-            }
+            let may_be_lost = record.lost_unix_ms.is_some() || service.catalog.is_index_recovered();
+            let state = if may_be_lost { LOST_STATE } else { ABSENT_STATE };
+            headers.insert(STATE_HEADER, HeaderValue::from_static(state));
             // It is read after the row, so it covers the erasure that has removed that.
             let query = index.query(shard_id, create_erasure_query(index, &object), deadline);
             if let Some(unix_ms) = query.await.map_err(GatewayError::from)? {
                 headers.insert(ERASURE_HEADER, unix_ms.into());
+                let query =
+                    index.query(shard_id, create_erased_copy_query(index, &object), deadline);
+                if let Some(unix_ms) = query.await.map_err(GatewayError::from)? {
+                    headers.insert(ERASED_COPY_HEADER, unix_ms.into());
+                }
             }
             *response.status_mut() = StatusCode::NOT_FOUND;
         }

@@ -151,14 +151,8 @@ impl Applier<'_, '_> {
         for KeyVersion { key, version_id } in versions {
             let object = ObjectKey { bucket_id, key };
             let key = &mut self.open_key(&object)?;
-            if let Some(&digest) = key_digests.get(&object.key)
-                && key.current.as_ref().is_some_and(|row| row.get_version().id == version_id)
-                && self.get_versioning(&object)? != Versioning::Unversioned
-                && let Some(origin) = self.issue_origin(key, RequestSource::Client)?
-            {
-                // The other site's next write exceeds only its timestamp floor, which is bounded.
-                let deleted_unix_ms = origin.modified_unix_ms.min(self.get_max_floor());
-                ErasedKey { digest, deleted_unix_ms }.store(self.transaction, bucket_id)?;
+            if let Some(&digest) = key_digests.get(&object.key) {
+                self.record_erased_version(key, version_id, digest)?;
             }
             let Some(row) = self.delete_version(key, version_id, Deleter::Erasure)? else {
                 continue;
@@ -172,6 +166,37 @@ impl Applier<'_, '_> {
             }
         }
         Ok(removed)
+    }
+
+    /// Keeps another site from sending back the version that an erasure is about to remove.
+    fn record_erased_version(
+        &mut self,
+        key: &OpenKey,
+        version_id: VersionId,
+        digest: KeyDigest,
+    ) -> io::Result<()> {
+        let bucket_id = key.object.bucket_id;
+        if self.get_versioning(key.object)? == Versioning::Unversioned {
+            return Ok(());
+        }
+        let Some(VersionRow::Object(row)) = self.find_version(key, Some(version_id))? else {
+            return Ok(());
+        };
+        let Some(deletion) = self.issue_origin(key, RequestSource::Client)? else { return Ok(()) };
+        let mut unix_ms = row.get_origins().content.modified_unix_ms.saturating_add(1);
+        if key.current.as_ref() == Some(&row) {
+            unix_ms = unix_ms.max(deletion.modified_unix_ms);
+        }
+        // The other site's next write reaches only its timestamp floor, which is bounded.
+        let deleted_unix_ms = unix_ms.min(self.get_max_floor());
+        ErasedKey { digest, deleted_unix_ms }.store(self.transaction, bucket_id)?;
+        let origin = row.get_written_origin();
+        if origin.site_id != ReplicaOrigin::LOCAL_SITE_ID {
+            let digest = digest.derive_copy_digest();
+            ErasedKey { digest, deleted_unix_ms: origin.modified_unix_ms }
+                .store(self.transaction, bucket_id)?;
+        }
+        Ok(())
     }
 
     /// Checks `rule` again, because each key may have changed since the scan that found it.

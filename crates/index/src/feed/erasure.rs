@@ -66,6 +66,12 @@ impl GetErasedKey {
 }
 
 impl KeyDigest {
+    /// Of a digest in [`crate::erasure::ErasureStep::RemoveReplicatedVersions`]. Its record has the
+    /// highest timestamp of the key's erased versions that another site had written.
+    pub fn derive_copy_digest(self) -> Self {
+        Self(self.0.map(|byte| !byte))
+    }
+
     pub(super) fn encode_key(self, bucket_id: BucketId) -> Vec<u8> {
         [&encode_floor_key(bucket_id)[..], &[1], &self.0].concat()
     }

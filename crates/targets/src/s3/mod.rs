@@ -23,11 +23,11 @@ use aws_sdk_s3::primitives::DateTime;
 use aws_sdk_s3::types::{EncodingType, ServerSideEncryption, Tag, Tagging};
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
-    CUSTOMER_KEY_STATE, ERASURE_HEADER, LOST_STATE, MARKER_HEADER, ORIGIN_HEADER,
-    REPLICATION_START_HEADER, RemoteItem, RemoteKey, RemoteMarker, RemoteObject, RemotePage,
-    RemoteWrite, SHARD_COUNT_HEADER, STATE_HEADER, Site, SourceObject, TAGS_ORIGIN_HEADER,
-    TIMESTAMPS_HEADER, Target, TargetError, TargetResult, format_origin, format_timestamps,
-    normalize_headers, parse_origin,
+    ABSENT_STATE, CUSTOMER_KEY_STATE, ERASED_COPY_HEADER, ERASURE_HEADER, LOST_STATE,
+    MARKER_HEADER, ORIGIN_HEADER, REPLICATION_START_HEADER, RemoteItem, RemoteKey, RemoteMarker,
+    RemoteObject, RemotePage, RemoteWrite, SHARD_COUNT_HEADER, STATE_HEADER, Site, SourceObject,
+    TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, Target, TargetError, TargetResult, format_origin,
+    format_timestamps, normalize_headers, parse_origin,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
 use groupstore_types::object::{ETag, ReplicaOrigin, Tags, Timestamps};
@@ -240,10 +240,12 @@ impl Site for S3Site {
         };
         let output = run_request(0, send).await?;
         let response_headers = capture.take_headers();
+        let state = response_headers.get(STATE_HEADER);
+        // An absent bucket has the same status as an absent key.
+        let is_key_absent = matches!(state, Some(ABSENT_STATE | LOST_STATE))
+            || response_headers.get(MINIO_ERROR_HEADER) == Some("NoSuchKey");
         if let Err(status) = output
-            && (status != 404
-                || response_headers.request_id().is_none()
-                || response_headers.get(MINIO_ERROR_HEADER).is_some_and(|x| x != "NoSuchKey"))
+            && (status != 404 || response_headers.request_id().is_none() || !is_key_absent)
         {
             self.confirm_absence(key, status).await?;
         }
@@ -263,11 +265,16 @@ impl Site for S3Site {
                 "the target cannot store its key unchanged".into(),
             ));
         }
-        let state = response_headers.get(STATE_HEADER);
         let Ok(output) = output else {
-            let erased_unix_ms = response_headers.get(ERASURE_HEADER).and_then(|x| x.parse().ok());
+            let [erased_unix_ms, erased_copy_unix_ms] = [ERASURE_HEADER, ERASED_COPY_HEADER]
+                .map(|name| response_headers.get(name).and_then(|x| x.parse().ok()));
             let may_be_lost = state == Some(LOST_STATE);
-            return Ok(RemoteKey { object: None, may_be_lost, erased_unix_ms });
+            return Ok(RemoteKey {
+                object: None,
+                may_be_lost,
+                erased_unix_ms,
+                erased_copy_unix_ms,
+            });
         };
         let stored_headers =
             response_headers.iter_bytes().filter(|(name, _)| is_stored_header(name));
