@@ -98,8 +98,8 @@ def wait_for_block_or_removal(cluster, replication, read_erasure):
     wait_until(lambda: is_blocked() or read_erasure()["state"] != "removing")
 
 
-def replicate_hidden_key(replication):
-    set_versioning(replication.destination_client, replication.bucket, "Enabled")
+def replicate_hidden_key(replication, versioning="Enabled"):
+    set_versioning(replication.destination_client, replication.bucket, versioning)
     for key in ["photo/1", HIDDEN_KEY]:
         replication.put_object(key)
         replication.wait_until_caught_up()
@@ -119,6 +119,22 @@ def test_an_erasure_reaches_a_key_that_a_delete_marker_hides(cluster, minio, tri
         wait_until(lambda: read_erasure()["state"] == "erased")
         replication.start("--resync").wait_until_caught_up()
         assert not has_hidden_key(replication)
+
+
+@pytest.mark.xfail(raises=RemainingObjectError, strict=False, reason="known issue")
+def test_an_erasure_reaches_a_hidden_key_while_versioning_is_suspended(cluster, minio):
+    with replicate_through_proxy(cluster, minio) as (replication, proxy):
+        replicate_hidden_key(replication, "Suspended")
+        replication.delete_object("photo/1")
+        replication.wait_until_caught_up()
+        proxy.is_partitioned = True
+        read_erasure = start_erasure(replication, "photo/1")
+        wait_for_block_or_removal(cluster, replication, read_erasure)
+        proxy.is_partitioned = False
+        wait_until(lambda: read_erasure()["state"] == "erased")
+        replication.start("--resync").wait_until_caught_up()
+        if has_hidden_key(replication):
+            raise RemainingObjectError(f"the target still has key={HIDDEN_KEY!r}")
 
 
 def test_an_erasure_does_not_wait_for_a_versioned_store_that_has_no_parent(cluster, minio):
