@@ -16,3 +16,4 @@ because a full file system can refuse even an empty file.
 **Cost.** One controller command, query and row. If the selected disk goes down before the new snapshot is committed, and no other has room, nothing is freed until it returns or is marked as lost.
 
 **Tests.** `archive_gives_up_a_second_copy_only_once_the_disk_of_the_first_is_lost` in `crates/simulation/tests/maintenance/full_archive.rs`, and the case `known/full_archive_gives_up_two_copies`.
+The case failed 4 of 4 runs without the fix, and passes 24 of 24. That of the stall, `recovery/index_outgrows_archive_headroom --node-down`, passes 24 of 24.

@@ -10,6 +10,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("recovery/former_controller_check_is_skipped", 45),
     Case("recovery/former_controller_check_is_skipped", 60, flags="--repeat"),
     Case("recovery/lagging_archive_replaces_survivor", 30),
+    Case("recovery/backlog_ends_among_last_entries", 30),
     Case("recovery/blocked_controller_stops_recovery", 25),
     Case("operations/rekey_ignores_old_release_backup", 40),
     Case("recovery/restore_forgets_the_backup", 40),
