@@ -149,8 +149,8 @@ pub(crate) fn list_restorable(
     now_unix_ms: u64,
 ) -> io::Result<ScanPage<RestorableVersion>> {
     let range = Table::Versions.encode_range(bucket_id, &prefix);
-    let RestorableCursor { row_key, mut skipped } =
-        if cursor.is_empty() { RestorableCursor::default() } else { codec::decode(&cursor)? };
+    // A cursor that does not decode, such as the empty one, starts at the first key.
+    let RestorableCursor { row_key, mut skipped } = codec::decode(&cursor).unwrap_or_default();
     let mut page = scan_prefix(reader, range, row_key, |row_key, value, found| {
         let row: VersionRow = codec::decode(value)?;
         let key = Table::Versions.decode_key(row_key)?;
