@@ -104,7 +104,8 @@ impl Writer {
             is_expendable.then(|| first_copy.clone())
         };
         if selected_id.is_none() {
-            if !files.iter().any(|file| find_expendable_copy(file).is_some()) {
+            // A selection is final, so it must free the snapshot's space.
+            if find_expendable_copy(snapshot).is_none() {
                 return Ok(());
             }
             let command =
