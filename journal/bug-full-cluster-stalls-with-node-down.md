@@ -21,3 +21,6 @@ Removing a failed change file was rejected, because a new leader may have contin
 
 **Tests.** `archive_without_headroom_gives_up_a_copy_whichever_of_its_nodes_is_down` fails without the third fix. The first two faults need a
 burst of changes during a partial snapshot. Three simulated scenarios did not hit that, so only the case shows them. It passes 40 of 40 runs.
+
+The case itself had a race, which failed 1 of 10 runs with `--no-headroom`. It measured the free space once more after its PUTs, while reclamation was still running.
+One trace read 16, 13, 20 and then 44%. It now waits for that measurement too, with the same deadline and limits.

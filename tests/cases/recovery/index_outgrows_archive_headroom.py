@@ -96,6 +96,11 @@ def check_reclamation(cluster, directories):
         usages = [shutil.disk_usage(directory) for directory in directories]
         return 100 * sum(usage.free for usage in usages) // sum(usage.total for usage in usages)
 
+    def wait_for_free_percent(deadline):
+        while (free_percent := get_free_percent()) < 20 and time.monotonic() < deadline:
+            time.sleep(1)
+        return free_percent
+
     def count_archive_bytes(directory):
         return sum(path.stat().st_size for path in directory.glob("*archive"))
 
@@ -137,14 +142,15 @@ def check_reclamation(cluster, directories):
         lambda key: retry_request(lambda: client.delete_object(Bucket="photos", Key=key)), keys
     )
     deleted_at = time.monotonic()
-    while get_free_percent() < 20 and time.monotonic() < deleted_at + WAIT_SECONDS:
-        time.sleep(1)
+    wait_for_free_percent(deleted_at + WAIT_SECONDS)
     for problem in cluster.get_status()["problems"]:
         print_progress("status:", problem[:150])
     success_count = sum(try_request(client.put_object, f"new-{n}", Body=BODY) for n in range(3))
-    return get_free_percent() < 15, (
+    # These PUTs and the archive's new copies can briefly take space faster than it is freed.
+    free_percent = wait_for_free_percent(deleted_at + WAIT_SECONDS)
+    return free_percent < 15, (
         f"{time.monotonic() - deleted_at:.0f} s after all {len(keys)} large objects were deleted, "
-        f"{get_free_percent()}% of the disks is free, and {success_count} of 3 PUTs succeed"
+        f"{free_percent}% of the disks is free, and {success_count} of 3 PUTs succeed"
     )
 
 
