@@ -120,7 +120,13 @@ def test_a_resync_keeps_the_dead_letters_of_deletions_that_older_writes_followed
         with forward_proxy.delay_requests("HEAD", "photo-"):
             backward_proxy.is_partitioned = False
             backward.wait_until_caught_up()
+            requests = forward_proxy.forwarded_requests
+            requests.clear()
             forward.start("--resync")
-            source.wait_for_feed(forward.bucket, lambda feed: feed["is_scanning"])
+            # Every key already has a task, so the scan may end with its listing between two polls.
+            source.wait_for_feed(
+                forward.bucket,
+                lambda feed: feed["is_scanning"] or any("list-type" in x for _, x in requests),
+            )
         source.run("admin", "retry-dead-letters", forward.bucket, "--target", forward.target)
         assert sites.check_convergence() == {}
