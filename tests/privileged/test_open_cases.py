@@ -1,4 +1,4 @@
-"""Runs the cases of known issues in replication, policies and admission."""
+"""Runs the cases of known issues in replication, erasure, policies and admission."""
 
 from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
 
@@ -7,6 +7,8 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/tags_revive_crossed_deletion", 25, TIMING_BUG),
     Case("known/pending_parent_hides_erased_key", 50, TIMING_BUG),
     Case("known/quiet_key_times_out_on_slow_disks", 25, TIMING_BUG),
+    Case("known/dead_letters_delay_other_erasures", 50, TIMING_BUG),
+    Case("known/refused_put_outlives_erasure", 35, TIMING_BUG),
     Case("known/policy_search_limit", 6, KNOWN_BUG),
 )
 def test_case(case, tmp_path):
