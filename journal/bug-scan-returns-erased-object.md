@@ -11,6 +11,9 @@ copies the object back. It ends as a readable noncurrent version, although the r
 **Fix.** The erasure also records the highest timestamp of the key's versions that came from another site. The answer to a site's HEAD has it in `x-groupstore-erased-copy`,
 and that site withholds the object with exactly this timestamp. Noncurrent versions are recorded too, so the key may have been overwritten or deleted before its erasure.
 
+**Still open.** An object [with another timestamp at the other site](bug-scan-returns-erased-original.md) still returns.
+The fix also lets an [expired and then erased object](bug-erased-expired-key-diverges.md) stay only at the other site.
+
 **Cost.** A second record for each erased key that the other site wrote, a record for each erased key that was already deleted, one more read for each erased version of a replicated bucket,
 and one more index query for a site's HEAD of an erased key.
 

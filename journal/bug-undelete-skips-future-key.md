@@ -11,6 +11,8 @@ and neither restores them nor counts them as uncertain. Their versions remain.
 it reports that one as uncertain. The cursor carries this state, because a key's rows can span pages.
 The newest such object would not do: each `--restore-uncertain` makes another version noncurrent, so repeats would alternate between two.
 
+**Still open.** If [only the current version shows the fast clock](bug-undelete-ignores-current-date.md), the key can still be skipped, or a repeat can restore another version.
+
 **Cost.** Two lookups for each such key. A command whose own clock is over 2 s slow also reports the keys that were created and changed again within that difference.
 
 **Tests.** `tests/cases/known/undelete_skips_future_key.py`, and `key_that_a_fast_clock_may_have_created_*` in `crates/index/tests/shard/undelete.rs`.

@@ -1,4 +1,4 @@
-"""Runs the cases of known issues in replication, erasure, policies and admission."""
+"""Runs the cases of known issues in replication, erasure, undelete, policies and admission."""
 
 from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
 
@@ -9,6 +9,9 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/quiet_key_times_out_on_slow_disks", 25, TIMING_BUG),
     Case("known/dead_letters_delay_other_erasures", 50, TIMING_BUG),
     Case("known/refused_put_outlives_erasure", 35, TIMING_BUG),
+    Case("known/erased_expired_key_diverges", 20, TIMING_BUG),
+    Case("known/scan_returns_erased_original", 20, TIMING_BUG),
+    Case("known/undelete_ignores_current_date", 30, TIMING_BUG),
     Case("known/policy_search_limit", 6, KNOWN_BUG),
 )
 def test_case(case, tmp_path):
