@@ -17,3 +17,7 @@ because a full file system can refuse even an empty file.
 
 **Tests.** `archive_gives_up_a_second_copy_only_once_the_disk_of_the_first_is_lost` in `crates/simulation/tests/maintenance/full_archive.rs`, and the case `known/full_archive_gives_up_two_copies`.
 The case failed 4 of 4 runs without the fix, and passes 24 of 24. That of the stall, `recovery/index_outgrows_archive_headroom --node-down`, passes 24 of 24.
+
+**The first version of this fix could stall a full cluster for good,** as a tester, a model, found. While two of the snapshot's three disks were down, it selected the third, because
+that could give up a change file. Its snapshot copy can never be given up, and the record kept the others from doing so. A disk is now selected only if it can give up the snapshot.
+The case `recovery/selected_disk_keeps_its_snapshot` shows that.
