@@ -71,7 +71,7 @@ pub(super) fn create_progress_bar(length: u64, unit: &str) -> anyhow::Result<Pro
     Ok(ProgressBar::new(length).with_style(ProgressStyle::with_template(&template)?))
 }
 
-fn sum_allocated_bytes(status: &MaintenanceStatus) -> ByteSize {
+pub(super) fn sum_allocated_bytes(status: &MaintenanceStatus) -> ByteSize {
     ByteSize(status.disks.values().map(|disk| disk.allocated_bytes).sum())
 }
 

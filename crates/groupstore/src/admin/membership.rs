@@ -18,7 +18,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep};
 
 use super::ClusterOptions;
-use super::maintenance::FailureTimer;
+use super::drain_stall::{DrainSample, StallDetector};
+use super::maintenance::sum_allocated_bytes;
 use crate::status::collect_report;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -291,8 +292,7 @@ impl DrainScope {
             "Draining {wide_bar} {human_pos}/{human_len} {msg}, {elapsed}",
         )?;
         let progress = ProgressBar::new(0).with_style(style);
-        let mut timer = FailureTimer::default();
-        let mut done_count = None;
+        let mut detector = StallDetector::default();
         loop {
             let deadline = Instant::now() + REQUEST_TIMEOUT;
             let map = controller.refresh_map(deadline).await?;
@@ -302,14 +302,17 @@ impl DrainScope {
             let (is_draining, remaining_count, unit) = match (self, pending_disk) {
                 (_, Some((_, disk))) => {
                     let status = fetch_status(controller, &map, deadline).await;
-                    let count = status.repair.unwrap_or_default().done_count;
-                    let is_stalled = done_count.replace(count) == Some(count);
-                    let failure = (status.is_repair_out_of_space && is_stalled).then(|| {
+                    let is_stalled = detector.add_sample(DrainSample {
+                        time: Instant::now(),
+                        done_count: status.repair.unwrap_or_default().done_count,
+                        allocated_bytes: sum_allocated_bytes(&status).as_u64(),
+                        is_out_of_space: status.is_repair_out_of_space,
+                    });
+                    ensure!(
+                        !is_stalled,
                         "the drain waits for free space, and continues once there is some; add \
                          disks, delete objects, or run `groupstore admin cancel-drain`"
-                            .into()
-                    });
-                    timer.check_failure(Vec::from_iter(failure))?;
+                    );
                     (disk.is_draining, status.repair.unwrap_or_default().remaining_count, "chunks")
                 }
                 (Self::Node(node_id), _) => {

@@ -3,6 +3,7 @@
 mod access;
 mod buckets;
 mod data_keys;
+mod drain_stall;
 mod erasure;
 mod faults;
 mod feed;
