@@ -18,3 +18,7 @@ So they take turns too, 512 KiB at a time, and a connection that gets no turn fo
 **Cost.** The client of a long refused body needs a new handshake.
 
 **Test.** `test_spike_over_https_keeps_writes_going` in `tests/gateway/test_overload.py` times a probe that is independent of the load.
+
+**Still open.** In a later CI run, beside a compilation on other cores, that test's probe waited 3.55 s with 3 MB uploads. On an otherwise idle machine,
+2 of 10 runs failed too, with 2.07 and 2.48 s; the others took 1.36-1.93 s. With 200 KB, 8 of 8 runs stayed below 1.5 s.
+The cause is not established, and no further fix was tried. The limit and the workload are unchanged. With 3 MB, a late answer alone is now an expected failure.
